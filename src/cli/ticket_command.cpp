@@ -3,10 +3,13 @@
 
 #include "cli/cluster_options.h"
 #include "config/config_file.h"
+#include "config/credential_directory.h"
+#include "control/log/revocation_set.h"
 #include "control/membership_json.h"
 #include "formats/text_lines.h"
 #include "node/provisioning.h"
 #include "operator/ticket_control.h"
+#include "runtime/file.h"
 #include "security/tickets.h"
 
 namespace voxcast {
@@ -54,9 +57,23 @@ std::vector<std::string> split_into_lines(const std::vector<std::string>& argume
   return result;
 }
 
+// Each argument is a ticket or an id. Only a genuine ticket tells when its revocation may expire.
+std::vector<Revocation> make_revocations(const ClusterConfig& config,
+                                         const std::vector<std::string>& arguments) {
+  const Result<std::string> public_key =
+      read_text_file(CredentialDirectory{config.credentials_directory}.get_ticket_public_key());
+  std::vector<Revocation> revocations;
+  for (const std::string& argument : arguments) {
+    revocations.push_back({read_ticket_id(argument).value_or(argument)});
+    if (const auto time = read_verified_expiry_time(public_key ? *public_key : "", argument))
+      revocations.back().expiry_time = *time + revocation_retention;
+  }
+  return revocations;
+}
+
 Status run_revocation(const TicketOptions& options) {
-  std::vector<std::string> ids = split_into_lines(options.revoked_tickets);
-  for (std::string& id : ids) {
+  const std::vector<std::string> ids = split_into_lines(options.revoked_tickets);
+  for (const std::string& id : ids) {
     VOXCAST_RETURN_IF_ERROR(check_id_is_no_path(id));
     // Such a line is probably a row of a table.
     if (id != boost::trim_copy_if(id, boost::is_any_of(" \t,;\"")) && !read_ticket_id(id)) {
@@ -65,13 +82,14 @@ Status run_revocation(const TicketOptions& options) {
                                     "remove it, or pass the whole ticket",
                                     &id - ids.data() + 1));
     }
-    id = read_ticket_id(id).value_or(id);
   }
   const auto client = OperatorClient::create(options.config_path);
   VOXCAST_RETURN_IF_ERROR(client);
-  const auto unreachable_relays = (*client)->run_task(revoke_tickets(**client, ids));
+  const std::vector<Revocation> revocations = make_revocations((*client)->get_config(), ids);
+  const auto unreachable_relays = (*client)->run_task(revoke_tickets(**client, revocations));
   VOXCAST_RETURN_IF_ERROR(unreachable_relays);
-  for (const std::string& id : ids) fmt::print("Revoked {}\n", quote_text(id));
+  for (const Revocation& revocation : revocations)
+    fmt::print("Revoked {}\n", quote_text(revocation.ticket_id));
   if (!unreachable_relays->empty())
     fmt::print("These relays are unreachable, and apply it when they return: {}\n",
                fmt::join(*unreachable_relays, ", "));

@@ -3,20 +3,16 @@
 #include <algorithm>
 
 #include "cluster/http_call.h"
-#include "cluster/topology.h"
 #include "control/control_routes.h"
-#include "control/json_types.h"
+#include "control/log/checkpoint_scheduler.h"
+#include "control/log/record_commands.h"
 #include "control/revocations.h"
-#include "control/stage_record.h"
 #include "control/transaction_codec.h"
 
 namespace voxcast {
 namespace {
 
-// A change reaches every node within the sum of these. Only the first costs a read of etcd.
-constexpr Duration refresh_interval = 400ms;
-constexpr Duration version_check_interval = 100ms;
-constexpr Duration retry_interval = 100ms;
+constexpr Duration registration_check_interval = 400ms;
 
 bool is_within_archive(const Transaction& transaction) {
   const KeyRange allowed = make_prefix_range(control_routes::archive_key_prefix);
@@ -42,13 +38,28 @@ Error make_permission_error(const HttpRequest& request) {
 
 }  // namespace
 
-ControlService::ControlService(KeyValueStore& store, MembershipSnapshot initial_snapshot,
-                               SnapshotSigner signer, std::function<Duration()> get_wall_time)
+ControlService::ControlService(KeyValueStore& store, ControlServiceOptions options)
     : store_(store),
-      membership_store_(store, std::move(initial_snapshot), get_wall_time),
-      time_record_(store, std::move(get_wall_time)),
-      signer_(std::move(signer)) {
-  tasks_.start_task(refresh_periodically());
+      options_(std::move(options)),
+      log_store_(store, {.signer = options_.signer,
+                         .seed = options_.seed,
+                         .list_initial_commands =
+                             [this](const CommandLog& log) {
+                               return list_initial_commands(store_, log, options_.configuration,
+                                                            options_.get_wall_time());
+                             },
+                         .handle_change = std::bind_front(&ControlService::handle_change, this),
+                         .handle_write = [this] { notify_control_nodes(); }}),
+      view_(log_store_.get_log(), {}),
+      log_server_(log_store_, timer_),
+      importer_(log_store_, store, options_.signer),
+      stage_service_(log_store_, store, options_.get_wall_time, options_.configuration.stages,
+                     options_.seed + 1) {
+  const auto count_control_nodes = [this] {
+    return std::ranges::count(get_membership().nodes, Role::Control, &NodeRecord::role);
+  };
+  tasks_.start_task(schedule_checkpoints(
+      log_store_, store, timer_, {options_.name, options_.get_wall_time, count_control_nodes}));
 }
 
 void ControlService::handle_request(HttpRequest request, HttpResponder responder) {
@@ -58,234 +69,159 @@ void ControlService::handle_request(HttpRequest request, HttpResponder responder
                     });
 }
 
-Task<Status> ControlService::refresh_periodically() {
-  while (true) {
-    const std::size_t earlier_waiter_count = refresh_waiters_.size();
-    store_status_ = co_await refresh_snapshot();
-    // A waiter that arrived during the read needs the next one, unless the store is unavailable.
-    for (std::size_t count = store_status_ ? earlier_waiter_count : refresh_waiters_.size();
-         count > 0; --count) {
-      refresh_waiters_.front()({}, store_status_);
-      refresh_waiters_.pop_front();
-    }
-    if (!store_status_) co_await timer_.sleep_for(retry_interval);
-    if (!store_status_ || !refresh_waiters_.empty()) continue;
-    Completion<Error> sleep = timer_.sleep_for(refresh_interval);
-    interrupt_sleep_ = sleep.make_callback();
-    co_await sleep;
+void ControlService::handle_timeout(TimePoint now) {
+  log_store_.handle_timeout(now);
+  timer_.handle_timeout(now);
+}
+
+TimePoint ControlService::get_next_timeout() const {
+  return std::min(log_store_.get_next_timeout(), timer_.get_next_timeout());
+}
+
+void ControlService::handle_change(const std::set<CommandKey>& keys) {
+  view_.apply_changes(keys);
+  log_server_.handle_change();
+  stage_service_.handle_change(keys);
+}
+
+void ControlService::notify_control_nodes() {
+  if (options_.client == nullptr) return;
+  for (const NodeRecord& node : get_membership().nodes) {
+    if (node.role == Role::Control && node.name != options_.name &&
+        pending_notifications_.insert_or_assign(node.name, true).second)
+      tasks_.start_task(notify_control_node(node));
   }
 }
 
-Task<Status> ControlService::keep_node_registered(NodeRecord node) {
-  while (true) {
-    co_await timer_.sleep_for(refresh_interval);
-    if (!store_status_) continue;
-    if (std::ranges::count(snapshot_.membership.nodes, node) == 0)
-      std::ignore = co_await membership_store_.put_node(node);
-    std::ignore = co_await membership_store_.record_missing_nodes(snapshot_);
-  }
-}
-
-Task<Status> ControlService::wait_for_refresh() {
-  Completion<Status> completion;
-  refresh_waiters_.emplace_back(completion.make_callback());
-  if (interrupt_sleep_) timer_.start_timer(0us, std::exchange(interrupt_sleep_, nullptr));
-  co_return co_await completion;
-}
-
-Task<Status> ControlService::refresh_snapshot() {
-  auto result = co_await membership_store_.read_snapshot(snapshot_.get_version());
-  if (!result) co_return make_error(ErrorCode::Unavailable, result.error().message);
-  if (result->has_value()) {
-    Result<std::string> text = format_signed_snapshot(**result, signer_);
-    VOXCAST_CO_RETURN_IF_ERROR(text);
-    snapshot_ = std::move(**result);
-    snapshot_json_ = std::move(*text);
-  }
+Task<Status> ControlService::notify_control_node(NodeRecord node) {
+  const HttpCall call{control_routes::refresh_log};
+  while (std::exchange(pending_notifications_[node.name], false))
+    std::ignore = co_await call_node(*options_.client, node, call);
+  pending_notifications_.erase(node.name);
   co_return Status();
 }
 
 Task<Result<std::string>> ControlService::serve_request(HttpRequest request) {
-  if (request.peer_role == Role::Viewer) co_return make_permission_error(request);
-  if (request.target == control_routes::poll_membership)
-    co_return co_await poll_membership(std::move(request.body));
-  if (request.target == control_routes::archive_transaction) {
-    if (request.peer_role != Role::Archive) co_return make_permission_error(request);
+  const std::string target = request.target;
+  const Role role = request.peer_role;
+  if (role == Role::Viewer || (role == Role::Control) != (target == control_routes::refresh_log))
+    co_return make_permission_error(request);
+  if (target == control_routes::poll_log) co_return co_await poll_log(std::move(request));
+  if (target == control_routes::refresh_log || target == control_routes::get_membership) {
+    VOXCAST_CO_RETURN_IF_ERROR(co_await log_store_.wait_for_refresh());
+    if (role == Role::Control) co_return std::string();
+    co_return format_membership_json(
+        make_membership_snapshot(get_log(), get_membership(), log_store_.get_store_id()));
+  }
+  if (target == control_routes::archive_transaction) {
+    if (role != Role::Archive) co_return make_permission_error(request);
     co_return co_await execute_archive_transaction(std::move(request.body));
   }
-  if (request.target == control_routes::report_cluster_time ||
-      request.target == control_routes::estimate_cluster_time)
-    co_return co_await serve_time_request(std::move(request));
-  VOXCAST_CO_RETURN_IF_ERROR(co_await change_membership(std::move(request)));
-  tasks_.start_task(wait_for_refresh());
-  co_return std::string();
-}
-
-Task<Result<std::string>> ControlService::poll_membership(std::string known_version) {
-  // A command that has just made a change must see it.
-  if (known_version.empty()) {
-    VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_refresh());
-    co_return snapshot_json_;
+  if (target == control_routes::revoke_tickets) {
+    if (role != Role::Operator) co_return make_permission_error(request);
+    co_return co_await revoke_tickets(std::move(request.body));
   }
-  for (Duration waited{}; waited < control_routes::max_poll_duration;
-       waited += version_check_interval) {
-    VOXCAST_CO_RETURN_IF_ERROR(store_status_);
-    if (known_version != snapshot_.get_version()) {
-      // The caller's version may be the later one, from another control node.
-      VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_refresh());
-      if (known_version != snapshot_.get_version()) co_return snapshot_json_;
-    }
-    co_await timer_.sleep_for(version_check_interval);
+  if (StageService::handles_target(target))
+    co_return co_await stage_service_.serve_request(std::move(request));
+  if (target == control_routes::import_snapshot) {
+    const Result<std::size_t> refused_count = co_await importer_.import_snapshot(std::move(request));
+    VOXCAST_CO_RETURN_IF_ERROR(refused_count);
+    co_return serialize_fields(*refused_count);
+  }
+  if (target == control_routes::finish_import) {
+    VOXCAST_CO_RETURN_IF_ERROR(co_await importer_.finish_import(std::move(request)));
+  } else {
+    VOXCAST_CO_RETURN_IF_ERROR(co_await change_nodes(std::move(request)));
   }
   co_return std::string();
 }
 
-Task<Result<std::string>> ControlService::serve_time_request(HttpRequest request) {
-  const bool is_report = request.target == control_routes::report_cluster_time;
-  if (request.peer_role != (is_report ? Role::Encoder : Role::Operator))
-    co_return make_permission_error(request);
-  VOXCAST_CO_RETURN_IF_ERROR(store_status_);
-  if (!is_report) {
-    const Result<ClusterTime> time = co_await time_record_.estimate_time();
-    VOXCAST_CO_RETURN_IF_ERROR(time);
-    co_return dump_json(*time);
+Task<Result<std::string>> ControlService::poll_log(HttpRequest request) {
+  Result<LogPoll> poll = parse_fields<LogPoll>(std::move(request.body));
+  VOXCAST_CO_RETURN_IF_ERROR(poll);
+  if (!poll->batches.empty()) {
+    const Result<bool> is_trusted =
+        co_await importer_.accepts_unsigned_records(request.peer_role, request.peer_name);
+    VOXCAST_CO_RETURN_IF_ERROR(is_trusted);
+    const Status status = co_await log_store_.store_batches(
+        std::exchange(poll->batches, {}), *is_trusted ? BatchTrust::Trusted : BatchTrust::Untrusted);
+    // A batch that is invalid counts as absent.
+    if (!status && status.error().code == ErrorCode::Unavailable) co_return status.error();
   }
-  const Result<ClusterTime> time = parse_json_value<ClusterTime>(request.body);
-  VOXCAST_CO_RETURN_IF_ERROR(time);
-  VOXCAST_CO_RETURN_IF_ERROR(co_await time_record_.store_time(*time));
-  VOXCAST_CO_RETURN_IF_ERROR(co_await limit_show_ends(*time));
-  co_return std::string();
+  const Result<LogPollResponse> response = co_await log_server_.serve_poll(*std::move(poll));
+  VOXCAST_CO_RETURN_IF_ERROR(response);
+  co_return serialize_fields(*response);
 }
 
-Task<Status> ControlService::limit_show_ends(ClusterTime reported_time) {
-  // The first report follows the start of a timebase by less than this, and a timebase starts
-  // further than this after the last time of the previous one.
-  const ClusterTime max_time = reported_time - 2 * control_routes::time_report_interval;
-  std::vector<StageName> names;
-  for (const StageRecord& stage : snapshot_.membership.stages) {
-    if (stage.has_estimated_time && stage.show.end_time > max_time) names.push_back(stage.name);
-  }
-  for (const StageName& name : names)
-    VOXCAST_CO_RETURN_IF_ERROR(co_await membership_store_.limit_show_end(name, max_time));
-  co_return Status();
+Task<Result<std::string>> ControlService::revoke_tickets(std::string body) {
+  const auto revocations = parse_fields<std::vector<Revocation>>(std::move(body));
+  VOXCAST_CO_RETURN_IF_ERROR(revocations);
+  VOXCAST_CO_RETURN_IF_ERROR(validate_revocations(*revocations));
+  const LogStore::CommandFactory make_commands =
+      [&](const CommandLog& log) -> Result<std::vector<Command>> {
+    if (log.get_revocations().count_revocations() < max_revoked_ticket_count)
+      return make_revocation_commands(*revocations);
+    return make_error(ErrorCode::InvalidInput,
+                      "the limit of " + std::to_string(max_revoked_ticket_count) +
+                          " revoked tickets is reached; remove the key of unwanted tickets from "
+                          "ticket.pub instead");
+  };
+  const auto ids = co_await log_store_.append_commands(make_commands);
+  VOXCAST_CO_RETURN_IF_ERROR(ids);
+  co_return serialize_fields(ids->back());
 }
 
-Task<Result<ClusterTime>> ControlService::estimate_command_time(StageRecord stage) {
-  if (!stage.has_estimated_time) co_return ClusterTime();
-  co_return co_await time_record_.extrapolate_time();
-}
-
-Task<Status> ControlService::change_membership(HttpRequest request) {
-  if (request.target == control_routes::revoke_tickets)
-    co_return co_await revoke_tickets(std::move(request));
-  if (request.target == control_routes::restore_snapshot)
-    co_return co_await restore_snapshot(std::move(request));
+Task<Status> ControlService::change_nodes(HttpRequest request) {
   if (request.target == control_routes::register_node) {
     const Result<NodeRecord> node = parse_membership_json<NodeRecord>(request.body);
     VOXCAST_CO_RETURN_IF_ERROR(node);
     if (node->name != request.peer_name || node->role != request.peer_role)
       co_return make_permission_error(request);
-    co_return co_await membership_store_.put_node(*node);
+    co_return co_await register_node(*node);
   }
-  if (request.target == control_routes::restore_stage)
-    co_return co_await restore_unsigned_stage(std::move(request));
-  if (request.target == control_routes::restore_signed_stage && request.peer_role == Role::Encoder)
-    co_return co_await restore_signed_stage(std::move(request.body));
-  if (request.target == control_routes::finish_restore)
-    co_return co_await finish_restore(std::move(request));
   if (request.peer_role != Role::Operator) co_return make_permission_error(request);
-  if (request.target == control_routes::put_stage) {
-    const auto change = parse_membership_json<StageStateRequest>(request.body);
-    VOXCAST_CO_RETURN_IF_ERROR(change);
-    const Result<ClusterTime> command_time = co_await estimate_command_time(change->stage);
-    VOXCAST_CO_RETURN_IF_ERROR(command_time);
-    co_return co_await membership_store_.put_stage(change->stage, change->expected_change_time,
-                                                   *command_time);
-  }
-  const bool resets_time = request.target == control_routes::reset_stage_time;
-  if (request.target == control_routes::put_stage_settings || resets_time) {
-    Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
-    VOXCAST_CO_RETURN_IF_ERROR(stage);
-    if (resets_time) co_return co_await membership_store_.reset_change_time(*stage);
-    const Result<ClusterTime> command_time = co_await estimate_command_time(*stage);
-    VOXCAST_CO_RETURN_IF_ERROR(command_time);
-    stage->settings_change_time = std::max(stage->settings_change_time, *command_time);
-    co_return co_await membership_store_.put_stage_settings(*stage);
-  }
-  if (request.target == control_routes::remove_node)
-    co_return co_await membership_store_.remove_node(request.body);
-  if (request.target == control_routes::remove_stage)
-    co_return co_await membership_store_.remove_stage(request.body);
-  co_return make_error(ErrorCode::NotFound, "unknown target " + request.target);
-}
-
-Task<Status> ControlService::restore_snapshot(HttpRequest request) {
-  // All nodes send nearly the same copy at once. Those that are refused poll again.
-  if (is_restoring_) co_return make_error(ErrorCode::Conflict, "another copy is being restored");
-  const Result<MembershipSnapshot> copy = verify_signed_snapshot(request.body, signer_);
-  VOXCAST_CO_RETURN_IF_ERROR(copy);
-  is_restoring_ = true;
-  Status status = co_await wait_for_refresh();
-  if (status)
-    status = co_await membership_store_.restore_records(
-        find_lost_records(*copy, snapshot_, request.peer_name));
-  is_restoring_ = false;
-  co_return status;
-}
-
-Task<Status> ControlService::authorize_unsigned_restore(HttpRequest request) {
-  if (!restores_unsigned_records(request.peer_role)) co_return make_permission_error(request);
-  const Result<bool> has_finished =
-      co_await membership_store_.has_finished_restore(request.peer_name);
-  VOXCAST_CO_RETURN_IF_ERROR(has_finished);
-  if (*has_finished) co_return make_permission_error(request);
+  if (request.target != control_routes::remove_node)
+    co_return make_error(ErrorCode::NotFound, "unknown target " + request.target);
+  const LogStore::CommandFactory make_commands =
+      [&](const CommandLog& log) -> Result<std::vector<Command>> {
+    const NodeName& name = request.body;
+    if (!find_node_record(log, name))
+      return make_error(ErrorCode::NotFound, "the cluster has no node \"" + name + '"');
+    return std::vector{make_removal_command(log, {CommandKind::Node, name}, get_command_time())};
+  };
+  VOXCAST_CO_RETURN_IF_ERROR(co_await log_store_.append_commands(make_commands));
   co_return Status();
 }
 
-Task<Status> ControlService::restore_unsigned_stage(HttpRequest request) {
-  VOXCAST_CO_RETURN_IF_ERROR(co_await authorize_unsigned_restore(request));
-  Result<StageRecord> stage = parse_membership_json<StageRecord>(request.body);
-  VOXCAST_CO_RETURN_IF_ERROR(stage);
-  if (request.peer_role != Role::Encoder) {
-    VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_refresh());
-    stage = merge_old_stage_copy(find_stage(snapshot_.membership, stage->name), *stage);
+Task<Status> ControlService::register_node(NodeRecord node) {
+  VOXCAST_CO_RETURN_IF_ERROR(validate_node_name(node.name));
+  const LogStore::CommandFactory make_commands = [&](const CommandLog& log) {
+    if (find_node_record(log, node.name) == node) return std::vector<Command>();
+    return std::vector{make_node_command(log, node, get_command_time())};
+  };
+  VOXCAST_CO_RETURN_IF_ERROR(co_await log_store_.append_commands(make_commands));
+  co_return Status();
+}
+
+Task<Status> ControlService::keep_node_registered(NodeRecord node) {
+  while (true) {
+    co_await timer_.sleep_for(registration_check_interval);
+    if (get_store_status() && find_node_record(get_log(), node.name) != node)
+      std::ignore = co_await register_node(node);
   }
-  co_return co_await membership_store_.restore_stage(*stage);
 }
 
-Task<Status> ControlService::restore_signed_stage(std::string body) {
-  const auto arguments = parse_json_value<std::pair<StageName, std::string>>(body);
-  VOXCAST_CO_RETURN_IF_ERROR(arguments);
-  const Result<MembershipSnapshot> copy = verify_signed_snapshot(arguments->second, signer_);
-  VOXCAST_CO_RETURN_IF_ERROR(copy);
-  const StageRecord* stage = find_stage(copy->membership, arguments->first);
-  if (stage == nullptr || is_from_configuration(*stage)) co_return Status();
-  co_return co_await membership_store_.restore_stage(*stage);
+Task<Status> ControlService::remove_expired_node(NodeName name) {
+  const LogStore::CommandFactory make_commands = [&](const CommandLog& log) {
+    if (!find_node_record(log, name)) return std::vector<Command>();
+    return std::vector{make_node_expiry_command(log, name, get_command_time())};
+  };
+  VOXCAST_CO_RETURN_IF_ERROR(co_await log_store_.append_commands(make_commands));
+  co_return Status();
 }
 
-Task<Status> ControlService::finish_restore(HttpRequest request) {
-  if (!restores_unsigned_records(request.peer_role)) co_return make_permission_error(request);
-  // Another id would undo an earlier call.
-  VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_refresh());
-  if (request.body != snapshot_.store_id)
-    co_return make_error(ErrorCode::Conflict, "the store has the id " + snapshot_.store_id);
-  co_return co_await membership_store_.finish_restore(request.peer_name, request.body);
-}
-
-Task<Status> ControlService::revoke_tickets(HttpRequest request) {
-  if (request.peer_role != Role::Operator)
-    VOXCAST_CO_RETURN_IF_ERROR(co_await authorize_unsigned_restore(request));
-  Result<std::vector<std::string>> ids = parse_ticket_ids(request.body);
-  VOXCAST_CO_RETURN_IF_ERROR(ids);
-  // A node repeats a refused write forever, and its list is already in force.
-  if (request.peer_role == Role::Operator &&
-      snapshot_.membership.revoked_tickets.size() >= max_revoked_ticket_count) {
-    co_return make_error(ErrorCode::InvalidInput,
-                         "the limit of " + std::to_string(max_revoked_ticket_count) +
-                             " revoked tickets is reached; remove the key of unwanted tickets from "
-                             "ticket.pub instead");
-  }
-  co_return co_await membership_store_.revoke_tickets(*std::move(ids));
+Duration ControlService::get_command_time() const {
+  return std::max(options_.get_wall_time(), min_command_time);
 }
 
 Task<Result<std::string>> ControlService::execute_archive_transaction(std::string body) {
@@ -298,7 +234,7 @@ Task<Result<std::string>> ControlService::execute_archive_transaction(std::strin
   }
   // Without a quorum, each transaction would time out and cost two TLS handshakes. Those can use up
   // the CPU time that the control nodes need to restore the quorum.
-  VOXCAST_CO_RETURN_IF_ERROR(store_status_);
+  VOXCAST_CO_RETURN_IF_ERROR(get_store_status());
   const Result<TransactionResult> result =
       co_await store_.await_transaction(std::move(*transaction));
   VOXCAST_CO_RETURN_IF_ERROR(result);

@@ -1,68 +1,62 @@
 #pragma once
 
-#include <deque>
-
-#include "control/cluster_time_record.h"
-#include "control/membership_store.h"
-#include "control/signed_snapshot.h"
-#include "core/task_timer.h"
+#include "control/log/log_server.h"
+#include "control/membership_view.h"
+#include "control/migration/legacy_import.h"
+#include "control/stage_service.h"
 #include "transport/http.h"
 
 namespace voxcast {
 
+struct ControlServiceOptions {
+  NodeName name;
+  Membership configuration;  // What an empty store is filled with.
+  DocumentSigner signer;
+  std::uint64_t seed = 0;  // Must differ for each start of each control node.
+  std::function<Duration()> get_wall_time = [] { return 0us; };
+  // Optional. Without it, the other control nodes notice a change within 400 ms.
+  HttpClient* client = nullptr;
+};
+
 // Serves control_routes.h from a KeyValueStore, and enforces what each role may read and change.
 class ControlService : public StateMachine {
  public:
-  ControlService(KeyValueStore& store, MembershipSnapshot initial_snapshot,
-                 SnapshotSigner signer = {}, std::function<Duration()> get_wall_time = {});
+  ControlService(KeyValueStore& store, ControlServiceOptions options);
 
   void handle_request(HttpRequest request, HttpResponder responder);
-  void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }
-  TimePoint get_next_timeout() const override { return timer_.get_next_timeout(); }
+  void handle_timeout(TimePoint now) override;
+  TimePoint get_next_timeout() const override;
 
   // The outcome of the last read of the store, which needs a quorum.
-  const Status& get_store_status() const { return store_status_; }
-  const Membership& get_membership() const { return snapshot_.membership; }
-  Task<Status> remove_expired_node(const NodeName& name) {
-    return membership_store_.remove_expired_node(name);
-  }
-  // Registers node, which is this control node, whenever the store lacks it, and records the
-  // absence of other configured nodes. Never ends.
+  const Status& get_store_status() const { return log_store_.get_status(); }
+  const CommandLog& get_log() const { return log_store_.get_log(); }
+  const Membership& get_membership() const { return view_.get_membership(); }
+  Task<Status> remove_expired_node(NodeName name);
+  // Registers node, which is this control node, whenever the store lacks it. Never ends.
   Task<Status> keep_node_registered(NodeRecord node);
 
  private:
-  Task<Status> refresh_periodically();
-  // Waits for a read that starts after this call. All waiters share one read at a time: with one
-  // each, the nodes' retries would keep a slow etcd overloaded.
-  Task<Status> wait_for_refresh();
-  Task<Status> refresh_snapshot();
   Task<Result<std::string>> serve_request(HttpRequest request);
-  Task<Result<std::string>> poll_membership(std::string known_version);
-  Task<Result<std::string>> serve_time_request(HttpRequest request);
-  // A timebase that led the wall clock restarts before a time that was extrapolated from it.
-  Task<Status> limit_show_ends(ClusterTime reported_time);
-  Task<Status> revoke_tickets(HttpRequest request);
-  Task<Status> restore_snapshot(HttpRequest request);
-  Task<Status> authorize_unsigned_restore(HttpRequest request);
-  Task<Status> restore_unsigned_stage(HttpRequest request);
-  Task<Status> restore_signed_stage(std::string body);
-  Task<Status> finish_restore(HttpRequest request);
-  // Returns zero if the command that sent stage had the cluster time.
-  Task<Result<ClusterTime>> estimate_command_time(StageRecord stage);
-  Task<Status> change_membership(HttpRequest request);
+  Task<Result<std::string>> poll_log(HttpRequest request);
+  Task<Result<std::string>> revoke_tickets(std::string body);
+  Task<Status> change_nodes(HttpRequest request);
+  Task<Status> register_node(NodeRecord node);
   Task<Result<std::string>> execute_archive_transaction(std::string body);
+  void handle_change(const std::set<CommandKey>& keys);
+  void notify_control_nodes();
+  Task<Status> notify_control_node(NodeRecord node);
+  Duration get_command_time() const;
 
   KeyValueStore& store_;
-  MembershipStore membership_store_;
-  ClusterTimeRecord time_record_;
-  SnapshotSigner signer_;
-  bool is_restoring_ = false;
-  MembershipSnapshot snapshot_;
-  std::string snapshot_json_;
-  Status store_status_ = make_error(ErrorCode::Unavailable, "etcd has not answered yet");
-  std::deque<std::function<void(TimePoint, Status)>> refresh_waiters_;
-  TaskTimer::Callback interrupt_sleep_;  // Of refresh_periodically().
+  ControlServiceOptions options_;
   TaskTimer timer_;
+  LogStore log_store_;
+  MembershipView view_;
+  LogServer log_server_;
+  LegacyImporter importer_;
+  StageService stage_service_;
+  // The control nodes with a notification in flight, and whether each needs another.
+  std::map<NodeName, bool> pending_notifications_;
   TaskGroup tasks_;
 };
 

@@ -4,215 +4,298 @@
 
 #include "cluster/topology.h"
 #include "control/control_routes.h"
-#include "control/json_types.h"
-#include "control/revocations.h"
+#include "control/log/record_commands.h"
+#include "control/migration/legacy_import.h"
 
 namespace voxcast {
 namespace {
 
 constexpr Duration retry_interval = 250ms;
 constexpr Duration poll_timeout = control_routes::max_poll_duration + 1500ms;
-constexpr Duration time_check_interval = 20ms;
-// Covers the start of etcd when all nodes start together.
-constexpr Duration confirmation_timeout = 5s;
+// Bounds the time for which its sources can withhold a command from a relay.
+constexpr Duration source_check_interval = 60s;
+constexpr Duration import_timeout = 10s;
+// If every relay has restarted, both timeouts count toward the 2 s of P3.
+constexpr Duration control_timeout = 100ms, peer_timeout = 700ms;
+constexpr std::size_t max_peer_count_per_role = 3;
+constexpr std::size_t max_rig_count = 1;  // Each answer uses the venue's uplink.
+
+CommandLog load_log(MembershipFollowerOptions& options) {
+  CommandLog log = load_saved_log(options.saved, options.own_record, options.signer);
+  if (const std::optional<LegacySnapshot>& legacy = options.saved.legacy_snapshot) {
+    std::vector<Revocation> revocations;
+    for (const std::string& id : legacy->revoked_tickets) revocations.push_back({id});
+    log.add_local_revocations(revocations);
+  }
+  return log;
+}
+
+Membership select_defaults(const CommandLog& log, const MembershipFollowerOptions& options) {
+  const std::optional<LegacySnapshot>& legacy = options.saved.legacy_snapshot;
+  if (legacy && !legacy->membership.nodes.empty()) return legacy->get_current_membership();
+  if (!log.get_heads({CommandKind::Node, options.own_record.name}).empty()) return {};
+  Membership defaults = options.configuration;
+  // A stages.json of 0.2.0, whose membership.json is lost.
+  if (legacy && !legacy->membership.stages.empty())
+    defaults.stages = legacy->get_current_membership().stages;
+  return defaults;
+}
 
 }  // namespace
 
-MembershipFollower::MembershipFollower(HttpClient& client, std::vector<Address> control_addresses,
-                                       NodeRecord own_record, CachedMembership cache,
-                                       MembershipFollowerCallbacks callbacks)
-    : control_nodes_(client, std::move(control_addresses), Role::Control),
-      own_record_(std::move(own_record)),
-      copies_(std::exchange(cache.snapshot.signed_copies, {}), own_record_.name),
-      stage_copies_(std::exchange(cache.snapshot.stage_copies, {})),
-      view_(std::move(cache), own_record_.role == Role::Encoder),
-      callbacks_(std::move(callbacks)) {
-  timer_.start_timer(confirmation_timeout, [this](TimePoint, const Error&) {
-    // An archive node's cache may come from a backup that was taken during a show.
-    if (own_record_.role != Role::Archive) view_.raise_cache_trust(CacheTrust::AllRecords);
+std::uint64_t compute_source_order(const Membership& membership, const NodeRecord& node) {
+  const auto [depth, rank] = compute_relay_order(
+      membership.stages.empty() ? "" : membership.stages[0].name, node.region, node.name);
+  constexpr int depth_bit_count = 8;
+  return static_cast<std::uint64_t>(depth) << (64 - depth_bit_count) | rank >> depth_bit_count;
+}
+
+MembershipFollower::MembershipFollower(HttpClient& client, MembershipFollowerOptions options)
+    : client_(client),
+      options_(std::move(options)),
+      control_nodes_(client, options_.control_addresses, Role::Control),
+      has_empty_disk_(options_.saved.batches.empty() && !options_.saved.legacy_snapshot),
+      replica_(load_log(options_), options_.storage),
+      poller_(replica_, Role::Control,
+              std::bind_front(&NodeGroupClient::call_any_node, &control_nodes_)),
+      view_(get_log(), select_defaults(get_log(), options_)) {
+  update_membership();
+  update_position();
+  replica_.add_listener(std::bind_front(&MembershipFollower::handle_log_change, this));
+  tasks_.start_task(follow_store());
+}
+
+void MembershipFollower::handle_timeout(TimePoint now) {
+  replica_.handle_timeout(now);
+  timer_.handle_timeout(now);
+}
+
+TimePoint MembershipFollower::get_next_timeout() const {
+  return std::min(replica_.get_next_timeout(), timer_.get_next_timeout());
+}
+
+void MembershipFollower::handle_log_change(const std::set<CommandKey>& keys) {
+  const bool has_changed = view_.apply_changes(keys, /*defers_live=*/replica_.is_catching_up());
+  if (has_changed) update_membership();
+  update_position();
+  if (has_changed) options_.handle_change();
+  std::erase_if(waiters_, [this](const std::weak_ptr<Waiter>& entry) {
+    const std::shared_ptr<Waiter> waiter = entry.lock();
+    if (waiter && !waiter->condition()) return false;
+    if (waiter) timer_.start_timer(0us, waiter->resume);
+    return true;
   });
-  tasks_.start_task(check_times_until_none_is_withheld());
-  tasks_.start_task(follow_membership());
 }
 
-MembershipSnapshot MembershipFollower::get_cache() const {
-  MembershipSnapshot cache = get_snapshot();
-  cache.signed_copies = copies_.list_copies();
-  cache.stage_copies = stage_copies_;
-  cache.peer_states = view_.get_peer_states();
-  return cache;
+void MembershipFollower::update_membership() {
+  const NodeRecord& own_record = options_.own_record;
+  membership_ = view_.get_membership();
+  std::vector<NodeRecord>& nodes = membership_.nodes;
+  const auto position = std::ranges::lower_bound(nodes, own_record.name, {}, &NodeRecord::name);
+  if (position != nodes.end() && position->name == own_record.name) {
+    *position = own_record;
+  } else {
+    nodes.insert(position, own_record);
+  }
 }
 
-Membership MembershipFollower::get_membership() const {
-  Membership membership = view_.get_membership();
-  copies_.apply_lost_nodes(membership.nodes);
-  std::erase_if(membership.nodes,
-                [&](const NodeRecord& node) { return node.name == own_record_.name; });
-  membership.nodes.insert(
-      std::ranges::lower_bound(membership.nodes, own_record_.name, {}, &NodeRecord::name),
-      own_record_);
-  return membership;
+void MembershipFollower::update_position() {
+  const NodeRecord& own_record = options_.own_record;
+  LogReplica::Position position{.relay_order = compute_source_order(membership_, own_record),
+                                .digest = get_log().get_digest()};
+  const std::vector<NodeRecord>& nodes = view_.get_membership().nodes;
+  const auto node = std::ranges::lower_bound(nodes, own_record.name, {}, &NodeRecord::name);
+  if (is_confirmed_ && node != nodes.end() && node->name == own_record.name)
+    position.node_index = static_cast<std::uint32_t>(node - nodes.begin());
+  replica_.set_position(position);
 }
 
-Task<Status> MembershipFollower::follow_membership() {
+Task<Status> MembershipFollower::wait_until(std::function<bool()> condition, Duration timeout) {
+  if (condition()) co_return Status();
+  Completion<Error> end = timer_.sleep_for(timeout);
+  const auto waiter = std::make_shared<Waiter>(Waiter{std::move(condition), end.make_callback()});
+  waiters_.push_back(waiter);
+  co_await end;
+  co_return Status();
+}
+
+Task<Status> MembershipFollower::follow_store() {
   std::string last_error_message;
   while (true) {
-    const Status status = co_await poll_membership();
-    is_connected_ = static_cast<bool>(status);
-    if (is_connected_) {
+    const Status status = co_await poll_store();
+    if (!status) {
+      set_store_connection(false);
+      if (std::exchange(last_error_message, status.error().message) != status.error().message)
+        options_.handle_poll_error(status.error());
+      co_await timer_.sleep_for(retry_interval);
+    } else {
       last_error_message.clear();
-      continue;
     }
-    if (std::exchange(last_error_message, status.error().message) != status.error().message &&
-        callbacks_.handle_poll_error)
-      callbacks_.handle_poll_error(status.error());
-    view_.raise_cache_trust(CacheTrust::OffAirRecords);
-    co_await timer_.sleep_for(retry_interval);
+    if (needs_poll()) continue;
+    set_store_connection(false);
+    std::ignore = co_await wait_until([this] { return needs_poll(); }, source_check_interval);
   }
 }
 
-Task<Status> MembershipFollower::poll_membership() {
-  // Without a version, the answer comes at once.
-  const std::string known_version = is_connected_ ? view_.get_stored_snapshot().get_version() : "";
-  const Result<std::string> body = co_await control_nodes_.call_any_node(
-      {control_routes::poll_membership, known_version, poll_timeout});
-  VOXCAST_CO_RETURN_IF_ERROR(body);
-  if (!body->empty()) {
-    Result<MembershipSnapshot> snapshot = parse_membership_json<MembershipSnapshot>(*body);
-    VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-    is_store_signed_ = has_snapshot_signature(*body);
-    if (auto copy = copies_.find_copy_with_lost_stage(*snapshot);
-        copy && own_record_.role == Role::Encoder)
-      stage_copies_.push_back(*std::move(copy));
-    const bool have_copies_changed = copies_.handle_snapshot(*body, *snapshot);
-    const bool has_view_changed =
-        view_.merge_stored_snapshot(std::move(*snapshot), callbacks_.get_cluster_time());
-    if (!view_.has_later_stage()) stage_copies_.clear();
-    if (has_view_changed || have_copies_changed) callbacks_.handle_change();
-    if (!is_checking_times_) tasks_.start_task(check_times_until_none_is_withheld());
-  }
-  VOXCAST_CO_RETURN_IF_ERROR(co_await register_node());
-  if (own_record_.role == Role::Encoder ||
-      (is_store_signed_ && restores_unsigned_records(own_record_.role)))
-    VOXCAST_CO_RETURN_IF_ERROR(co_await restore_unsigned_records());
-  co_return co_await restore_signed_copies();
+bool MembershipFollower::needs_poll() const {
+  return !replica_.get_links().has_source || !is_confirmed_ || refused_count_ ||
+         find_node_record(get_log(), options_.own_record.name) != options_.own_record;
 }
 
-Task<Status> MembershipFollower::restore_unsigned_records() {
-  const bool is_complete = !view_.has_later_stage() || !view_.has_withheld_time();
-  for (const StageRecord& stage : view_.list_lost_stages())
-    VOXCAST_CO_RETURN_IF_ERROR(co_await restore_stage(stage));
-  VOXCAST_CO_RETURN_IF_ERROR(co_await restore_revocations());
-  const std::string store_id = view_.get_stored_snapshot().store_id;
-  if (!is_complete || !is_store_signed_ || store_id == restored_store_id_) co_return Status();
-  VOXCAST_CO_RETURN_IF_ERROR(
-      co_await control_nodes_.call_any_node({control_routes::finish_restore, store_id}));
-  restored_store_id_ = store_id;
+void MembershipFollower::set_store_connection(bool has_connection) {
+  LogReplica::Links links = replica_.get_links();
+  links.has_store_connection = has_connection;
+  replica_.set_links(links);
+}
+
+Task<Status> MembershipFollower::poll_store() {
+  const bool waits = replica_.get_links().has_store_connection && !refused_count_ &&
+                     find_node_record(get_log(), options_.own_record.name) == options_.own_record;
+  const Result<LogPollResponse> response = co_await poller_.synchronize_log(waits, poll_timeout);
+  VOXCAST_CO_RETURN_IF_ERROR(response);
+  set_store_connection(true);
+  if (refused_count_) {
+    if (*refused_count_ == 0) options_.saved.legacy_snapshot.reset();
+    replica_.compact_storage();
+    options_.handle_import(*std::exchange(refused_count_, {}));
+  }
+  if (response->store_id != imported_store_id_)
+    VOXCAST_CO_RETURN_IF_ERROR(co_await import_records(response->store_id));
+  if (refused_count_) co_return Status();
+  if (!std::exchange(is_confirmed_, true)) {
+    view_.drop_defaults();
+    view_.apply_changes({}, replica_.is_catching_up());
+    update_membership();
+    update_position();
+    options_.handle_change();
+  }
+  co_return co_await register_node();
+}
+
+Task<Status> MembershipFollower::import_records(std::string store_id) {
+  // An encoder's or archive node's batches may lack a valid signature too.
+  const bool has_unsigned_records = restores_unsigned_records(options_.own_record.role);
+  if (has_unsigned_records && !poller_.has_returned_commands()) co_return Status();
+  if (const std::optional<LegacySnapshot>& legacy = options_.saved.legacy_snapshot) {
+    const HttpCall call{control_routes::import_snapshot, format_legacy_snapshot(*legacy),
+                        import_timeout};
+    const auto count = parse_fields<std::size_t>(co_await control_nodes_.call_any_node(call));
+    VOXCAST_CO_RETURN_IF_ERROR(count);
+    refused_count_ = *count;
+  }
+  if (has_unsigned_records) {
+    const HttpCall call{control_routes::finish_import, store_id};
+    VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(call));
+  }
+  imported_store_id_ = std::move(store_id);
   co_return Status();
-}
-
-Task<Status> MembershipFollower::restore_stage(StageRecord stage) {
-  Result<std::string> answer = co_await control_nodes_.call_any_node(
-      {control_routes::restore_stage, format_membership_json(stage)});
-  if (answer) co_return Status();
-  if (answer.error().code != ErrorCode::PermissionDenied) co_return answer.error();
-  for (const std::string& copy : stage_copies_) {
-    answer = co_await control_nodes_.call_any_node(
-        {control_routes::restore_signed_stage, dump_json(std::pair(stage.name, copy))});
-    if (!answer && answer.error().code != ErrorCode::InvalidInput) co_return answer.error();
-  }
-  co_return Status();
-}
-
-Task<Status> MembershipFollower::restore_signed_copies() {
-  for (const std::string& copy : copies_.list_unrestored_copies()) {
-    const Result<std::string> answer =
-        co_await control_nodes_.call_any_node({control_routes::restore_snapshot, copy});
-    if (answer) continue;
-    if (answer.error().code != ErrorCode::InvalidInput) co_return answer.error();
-    copies_.discard_copy(copy, view_.get_stored_snapshot());
-    callbacks_.handle_change();
-  }
-  co_return Status();
-}
-
-Task<Status> MembershipFollower::restore_revocations() {
-  const std::vector<std::string> lost_ids = view_.list_lost_revocations();
-  // A signed copy restores a long list in one request. If that fails, the batches still restore it.
-  if (lost_ids.size() > max_revocation_batch_size) std::ignore = co_await restore_signed_copies();
-  for (std::span remaining(lost_ids); !remaining.empty();) {
-    const std::size_t count = std::min(remaining.size(), max_revocation_batch_size);
-    const Result<std::string> answer = co_await control_nodes_.call_any_node(
-        {control_routes::revoke_tickets, format_ticket_ids(remaining.first(count))});
-    if (!answer && answer.error().code == ErrorCode::PermissionDenied) {
-      if (callbacks_.handle_refused_revocations &&
-          !std::ranges::includes(copies_.list_revoked_tickets(), remaining))
-        std::exchange(callbacks_.handle_refused_revocations, nullptr)(remaining.size());
-      break;
-    }
-    VOXCAST_CO_RETURN_IF_ERROR(answer);
-    remaining = remaining.subspan(count);
-  }
-  co_return Status();
-}
-
-void MembershipFollower::merge_applied_state(const StageName& name,
-                                             const StageStateVersion& state) {
-  if (!view_.merge_applied_state(name, state, callbacks_.get_cluster_time())) return;
-  callbacks_.handle_change();
-  if (!is_checking_times_) tasks_.start_task(check_times_until_none_is_withheld());
-}
-
-void MembershipFollower::add_revoked_tickets(const std::vector<std::string>& ids) {
-  view_.add_revoked_tickets(ids);
-  callbacks_.handle_change();
-}
-
-Status MembershipFollower::add_signed_revocations(const std::vector<std::string>& texts,
-                                                  const SnapshotSigner& verifier) {
-  const std::vector<std::string> earlier_ids = copies_.list_revoked_tickets();
-  std::set<std::string> added_ids;
-  const auto is_new = [&](const std::string& id) {
-    return !std::ranges::binary_search(earlier_ids, id) && !added_ids.contains(id);
-  };
-  Status status;
-  for (const std::string& text : texts) {
-    // Parsing is much faster than verifying a signature.
-    Result<MembershipSnapshot> copy = parse_membership_json<MembershipSnapshot>(text);
-    if (copy && std::ranges::none_of(copy->membership.revoked_tickets, is_new)) continue;
-    copy = verify_signed_snapshot(text, verifier);
-    if (!copy) {
-      status = copy.error();
-      continue;
-    }
-    std::vector<std::string>& ids = copy->membership.revoked_tickets;
-    added_ids.insert(ids.begin(), ids.end());
-    copies_.add_revocation_copy(text, std::move(ids));
-  }
-  if (!added_ids.empty()) add_revoked_tickets({added_ids.begin(), added_ids.end()});
-  return status;
 }
 
 Task<Status> MembershipFollower::register_node() {
-  const NodeRecord* registered = find_node(get_snapshot().membership, own_record_.name);
-  if (registered != nullptr && *registered == own_record_) co_return Status();
-  if (registered != nullptr && registered->address != own_record_.address &&
-      callbacks_.check_replacement) {
-    VOXCAST_CO_RETURN_IF_ERROR(co_await callbacks_.check_replacement(registered->address));
-  }
-  VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(
-      {control_routes::register_node, format_membership_json(own_record_)}));
+  const NodeRecord& own_record = options_.own_record;
+  const std::optional<NodeRecord> registered = find_node_record(get_log(), own_record.name);
+  if (registered == own_record) co_return Status();
+  if (registered && registered->address != own_record.address && options_.check_replacement)
+    VOXCAST_CO_RETURN_IF_ERROR(co_await options_.check_replacement(registered->address));
+  const HttpCall call{control_routes::register_node, format_membership_json(own_record)};
+  VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(call));
   co_return Status();
 }
 
-Task<Status> MembershipFollower::check_times_until_none_is_withheld() {
-  is_checking_times_ = true;
-  while (view_.has_withheld_time()) {
-    co_await timer_.sleep_for(time_check_interval);
-    if (view_.check_times(callbacks_.get_cluster_time())) callbacks_.handle_change();
+void MembershipFollower::handle_request(HttpRequest request, HttpResponder responder) {
+  tasks_.start_task(serve_request(std::move(request)),
+                    [responder = std::move(responder)](Result<std::string> body) {
+                      responder(make_http_response(std::move(body)));
+                    });
+}
+
+Task<Result<std::string>> MembershipFollower::serve_request(HttpRequest request) {
+  if (request.target == control_routes::get_cached_membership)
+    co_return format_membership_json(make_membership_snapshot(get_log(), view_.get_membership()));
+  if (request.target == control_routes::await_command) {
+    co_return co_await await_command(std::move(request.body));
   }
-  is_checking_times_ = false;
+  Result<LogPoll> poll = parse_fields<LogPoll>(std::move(request.body));
+  VOXCAST_CO_RETURN_IF_ERROR(poll);
+  for (const auto& result :
+       co_await replica_.merge_batches(std::move(poll->batches), BatchTrust::Untrusted))
+    VOXCAST_CO_RETURN_IF_ERROR(result);
+  if (poll->summary) std::ranges::sort(*poll->summary);
+  LogPollResponse response = make_poll_response(get_log(), poll->digest, poll->summary);
+  response.is_confirmed = is_confirmed_;
+  co_return serialize_fields(response);
+}
+
+Task<Result<std::string>> MembershipFollower::await_command(std::string body) {
+  const Result<CommandId> id = parse_fields<CommandId>(std::move(body));
+  VOXCAST_CO_RETURN_IF_ERROR(id);
+  const auto has_subtree = [this] {
+    return replica_.get_links().subtree.digest == get_log().get_digest() &&
+           replica_.get_position().digest == get_log().get_digest();
+  };
+  std::ignore = co_await wait_until(
+      [&] { return get_log().contains_command(*id) && has_subtree() && !replica_.is_catching_up(); },
+      control_routes::max_await_duration);
+  if (!get_log().contains_command(*id))
+    co_return make_error(ErrorCode::NotFound, "the command has not reached this node");
+  std::vector<NodeName> names;
+  const std::vector<NodeRecord>& nodes = view_.get_membership().nodes;
+  for (const std::uint32_t index : replica_.get_links().subtree.get_indices()) {
+    if (is_confirmed_ && has_subtree() && index < nodes.size()) names.push_back(nodes[index].name);
+  }
+  co_return serialize_fields(names);
+}
+
+Task<Status> MembershipFollower::fetch_peer_logs() {
+  constexpr Duration check_interval = 5ms;
+  for (Duration waited{}; waited < control_timeout && !is_confirmed_; waited += check_interval)
+    co_await timer_.sleep_for(check_interval);
+  const auto add_peers = [&](Role role, std::size_t max_count, std::vector<Task<Status>>& fetches) {
+    for (const NodeRecord* node : rank_nodes(membership_, role, options_.own_record.name)) {
+      if (node->name == options_.own_record.name) continue;
+      if (max_count-- == 0) break;
+      fetches.push_back(fetch_peer_log(*node));
+    }
+  };
+  std::vector<Task<Status>> media_fetches, other_fetches, groups;
+  if (!is_confirmed_) {
+    add_peers(Role::Encoder, max_peer_count_per_role, media_fetches);
+    add_peers(Role::Relay, max_peer_count_per_role, media_fetches);
+  }
+  // The answers of etcd and the encoders do not show whether they have lost their disks too, so
+  // every other peer is awaited.
+  if (has_empty_disk_) {
+    add_peers(Role::Archive, max_peer_count_per_role, other_fetches);
+    add_peers(Role::Rig, max_rig_count, other_fetches);
+  }
+  const auto await_group = [](TaskTimer& timer, std::vector<Task<Status>> fetches,
+                              Quorum quorum) -> Task<Status> {
+    co_await gather_results(timer, std::move(fetches), quorum);
+    co_return Status();
+  };
+  groups.push_back(await_group(timer_, std::move(media_fetches), first_answer_quorum));
+  groups.push_back(await_group(timer_, std::move(other_fetches), {}));
+  co_await gather_results(timer_, std::move(groups));
   co_return Status();
+}
+
+// A download that outlasts the wait goes on.
+Task<Status> MembershipFollower::fetch_peer_log(NodeRecord peer) {
+  const auto poller =
+      std::make_shared<LogPoller>(replica_, peer.role, [this, peer](HttpCall call) {
+        return call_node(client_, peer, std::move(call));
+      });
+  Completion<Error> completion = timer_.sleep_for(peer_timeout);
+  const auto is_confirmed = std::make_shared<bool>();
+  tasks_.start_task(poller->synchronize_log(false, peer_timeout),
+                    [this, poller, is_confirmed, complete = completion.make_callback()](
+                        const Result<LogPollResponse>& response) {
+                      *is_confirmed = response && response->is_confirmed;
+                      timer_.start_timer(0us, complete);
+                    });
+  co_await completion;
+  if (*is_confirmed) co_return Status();
+  co_return make_error(ErrorCode::Unavailable, peer.name + " has not read the log of etcd");
 }
 
 }  // namespace voxcast

@@ -1,79 +1,90 @@
 #pragma once
 
-#include "cluster/http_call.h"
+#include "control/log/log_poller.h"
 #include "control/membership_view.h"
-#include "control/signed_snapshot.h"
-#include "control/snapshot_copies.h"
-#include "core/task_timer.h"
+#include "control/saved_log.h"
 
 namespace voxcast {
 
-struct MembershipFollowerCallbacks {
-  // After each change of get_membership() or get_snapshot().
-  std::function<void()> handle_change;
-  // Returns nullopt until the node is synchronized. Not called by the constructor.
-  std::function<std::optional<ClusterTime>()> get_cluster_time;
+struct MembershipFollowerOptions {
+  std::vector<Address> control_addresses;
+  NodeRecord own_record;
+  Membership configuration;  // Counts until the node has the log.
+  DocumentSigner signer;
+  SavedMembership saved;
+  LogStorage* storage = nullptr;  // Optional. It has saved.batches.
+
+  // After each change of get_membership(), and when is_confirmed() becomes true.
+  std::function<void()> handle_change = [] {};
   // Optional. Fails if the address under which this node's name is registered must not be replaced.
   std::function<Task<Status>(Address registered_address)> check_replacement;
-  // Optional. Called once if the control nodes refuse revocations that have no signature.
-  std::function<void(std::size_t ticket_count)> handle_refused_revocations;
-  // Optional. Called when a poll fails, unless the previous one failed for the same reason.
-  std::function<void(const Error& error)> handle_poll_error;
+  // Called once the log has saved.legacy_snapshot, except for refused_count of its revocations.
+  std::function<void(std::size_t refused_count)> handle_import = [](std::size_t) {};
+  // Called when a poll fails, unless the previous one failed for the same reason.
+  std::function<void(const Error& error)> handle_poll_error = [](const Error&) {};
 };
 
-// Keeps one node registered and its MembershipView current. While no control node answers, the last
-// view stays in force. Every node returns its signed copies to an etcd that has lost records; only
-// encoders also restore the state Live.
+// As in the tree of the first stage, so that a relay's parents can be its sources. See LogStatus.
+std::uint64_t compute_source_order(const Membership& membership, const NodeRecord& node);
+
+// Keeps one node registered, and its log and Membership current. It polls a control node unless a
+// relay supplies the log through LogPeers, and returns whatever that control node lacks. While no
+// one answers, the last view stays in force.
 class MembershipFollower : public StateMachine {
  public:
-  MembershipFollower(HttpClient& client, std::vector<Address> control_addresses,
-                     NodeRecord own_record, CachedMembership cache,
-                     MembershipFollowerCallbacks callbacks);
+  MembershipFollower(HttpClient& client, MembershipFollowerOptions options);
 
-  // What the node caches on its disk if is_cacheable().
-  MembershipSnapshot get_cache() const;
-  bool is_cacheable() const { return view_.is_cacheable(); }
-  const MembershipSnapshot& get_snapshot() const { return view_.get_snapshot(); }
-  bool is_confirmed() const { return view_.is_confirmed(); }
+  LogReplica& get_replica() { return replica_; }
+  const CommandLog& get_log() const { return replica_.get_log(); }
   // Includes own_record, even before it is registered.
-  Membership get_membership() const;
-  // Keeps an off-air state that the node has only from a peer across a restart.
-  void merge_applied_state(const StageName& name, const StageStateVersion& state);
-  // Takes the result of parse_ticket_ids(), and works while etcd is unavailable.
-  void add_revoked_tickets(const std::vector<std::string>& ids);
-  // Applies the revocations of signed snapshots, and keeps them for peers and for etcd. Fails if
-  // one is invalid; the others still apply.
-  Status add_signed_revocations(const std::vector<std::string>& texts,
-                                const SnapshotSigner& verifier);
-  const SignedRevocations& get_signed_revocations() { return copies_.get_signed_revocations(); }
-  const SignedRevocations& retain_signed_revocations(std::uint64_t text_digest) {
-    return copies_.retain_signed_revocations(text_digest);
-  }
-  bool is_connected() const { return is_connected_; }
+  const Membership& get_membership() const { return membership_; }
+  // True once the node has had all that a control node had, since its start.
+  bool is_confirmed() const { return is_confirmed_; }
+  bool is_connected() const { return replica_.has_store_path(); }
 
-  void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }
-  TimePoint get_next_timeout() const override { return timer_.get_next_timeout(); }
+  // Serves control_routes::poll_log, await_command and get_cached_membership.
+  void handle_request(HttpRequest request, HttpResponder responder);
+  // For a starting relay, whose disk may be old or empty. Unless a control node answers at once, it
+  // reads the logs of several encoders and relays. With an empty disk it also reads those of
+  // archive nodes and a rig, since etcd may have lost the log too. Ends within 0.8 s.
+  Task<Status> fetch_peer_logs();
+
+  void handle_timeout(TimePoint now) override;
+  TimePoint get_next_timeout() const override;
 
  private:
-  Task<Status> follow_membership();
-  Task<Status> poll_membership();
-  Task<Status> register_node();
-  Task<Status> restore_signed_copies();
-  Task<Status> restore_unsigned_records();
-  Task<Status> restore_stage(StageRecord stage);
-  Task<Status> restore_revocations();
-  Task<Status> check_times_until_none_is_withheld();
+  struct Waiter {
+    std::function<bool()> condition;
+    TaskTimer::Callback resume;
+  };
 
+  Task<Result<std::string>> await_command(std::string body);
+  Task<Result<std::string>> serve_request(HttpRequest request);
+  Task<Status> fetch_peer_log(NodeRecord peer);
+  Task<Status> follow_store();
+  Task<Status> poll_store();
+  Task<Status> import_records(std::string store_id);
+  Task<Status> register_node();
+  bool needs_poll() const;
+  // condition is checked after each change of the replica.
+  Task<Status> wait_until(std::function<bool()> condition, Duration timeout);
+  void set_store_connection(bool has_connection);
+  void handle_log_change(const std::set<CommandKey>& keys);
+  void update_membership();
+  void update_position();
+
+  HttpClient& client_;
+  MembershipFollowerOptions options_;
   NodeGroupClient control_nodes_;
-  NodeRecord own_record_;
-  SnapshotCopies copies_;
-  std::vector<std::string> stage_copies_;  // As in MembershipSnapshot.
+  bool has_empty_disk_;
+  LogReplica replica_;
+  LogPoller poller_;
   MembershipView view_;
-  MembershipFollowerCallbacks callbacks_;
-  bool is_connected_ = false;
-  bool is_store_signed_ = false;   // False for a ControlService without a signer.
-  std::string restored_store_id_;  // Of the last control_routes::finish_restore.
-  bool is_checking_times_ = false;
+  Membership membership_;
+  bool is_confirmed_ = false;
+  std::string imported_store_id_;
+  std::optional<std::size_t> refused_count_;  // Of an import whose commands have not arrived yet.
+  std::vector<std::weak_ptr<Waiter>> waiters_;
   TaskTimer timer_;
   TaskGroup tasks_;
 };

@@ -4,26 +4,18 @@
 
 #include "cluster/membership.h"
 
-// Membership as it is stored in etcd, sent to nodes and cached on their disks.
+// Membership as operators read it, and as earlier releases stored it.
 namespace voxcast {
 
 struct MembershipSnapshot {
-  std::string store_id;  // Random for each etcd cluster; revisions of two stores do not compare.
-  std::int64_t revision = 0;
+  std::string store_id;  // Random for each etcd cluster. Empty in a node's own snapshot.
+  std::int64_t revision = 0;  // Increases with each change in one process.
   Membership membership;
-  // Increases with each registration and removal of a node; a configured node has no entry. An
-  // entry without a NodeRecord is a tombstone.
+  // The wall time in microseconds of each registration and removal of a node; a configured node has
+  // no entry. An entry without a NodeRecord is a tombstone.
   std::map<NodeName, std::int64_t> node_versions;
-  // Only in a node's cache: the last signed snapshot, preceded by those that etcd may lack.
-  std::vector<std::string> signed_copies;
-  // Only in an encoder's cache: the signed snapshots with its stage records that etcd lacks.
-  std::vector<std::string> stage_copies;
-  // Only in a node's cache: off-air states from peers that are later than those of membership. Each
-  // record has only a name and the fields of a StageStateVersion.
-  std::vector<StageRecord> peer_states;
   bool operator==(const MembershipSnapshot&) const = default;
 
-  std::string get_version() const { return store_id + "/" + std::to_string(revision); }
   // Moves the tombstones of stages to removed_stages.
   Membership get_current_membership() const;
 };

@@ -1,170 +1,116 @@
 #include "control/membership_view.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "cluster/topology.h"
-#include "control/stage_record.h"
+#include "control/log/record_commands.h"
+#include "control/log/stage_log.h"
 
 namespace voxcast {
 namespace {
 
-constexpr Duration max_change_time_lead = 2s;
-
-// A record from a configuration file has time zero too, so it is never the later one.
-ClusterTime get_change_time(const MembershipSnapshot& snapshot, const StageName& name) {
-  const StageRecord* stage = find_stage(snapshot.membership, name);
-  return stage != nullptr ? stage->state_change_time : ClusterTime();
+// Replaces, inserts or erases the record of name in the sorted records. Returns true on a change.
+template <typename Record>
+bool set_record(std::vector<Record>& records, const std::string& name,
+                std::optional<Record> record) {
+  const auto position = std::ranges::lower_bound(records, name, {}, &Record::name);
+  const bool is_listed = position != records.end() && position->name == name;
+  if (is_listed ? record == *position : !record) return false;
+  if (!record) {
+    records.erase(position);
+  } else if (is_listed) {
+    *position = *std::move(record);
+  } else {
+    records.insert(position, *std::move(record));
+  }
+  return true;
 }
 
-bool has_exact_change_time(const MembershipSnapshot& snapshot, const StageName& name) {
-  return get_change_time(snapshot, name) != ClusterTime() &&
-         !find_stage(snapshot.membership, name)->has_estimated_time;
-}
-
-// A peer's state has no command version. Its time stands in for one, as for a record of 0.1.0.
-bool supersedes_peer_state(const MembershipSnapshot& snapshot, const StageRecord& peer_state) {
-  const StageRecord* stage = find_stage(snapshot.membership, peer_state.name);
-  if (stage == nullptr) return false;
-  const ClusterTime command_time(
-      Duration(stage->has_estimated_time ? stage->state_command_version : 0));
-  return std::max(stage->state_change_time, command_time) >= peer_state.state_change_time;
+std::set<CommandKey> list_keys(const Membership& membership) {
+  std::set<CommandKey> keys;
+  for (const NodeRecord& node : membership.nodes) keys.insert({CommandKind::Node, node.name});
+  for (const StageRecord& stage : membership.stages)
+    keys.insert({CommandKind::StageSettings, stage.name});
+  return keys;
 }
 
 }  // namespace
 
-bool has_future_change_time(const StageRecord& stage, ClusterTime cluster_now) {
-  return stage.state_change_time > cluster_now + max_change_time_lead;
+MembershipView::MembershipView(const CommandLog& log, Membership defaults)
+    : log_(log), defaults_(std::move(defaults)) {
+  std::set<CommandKey> keys = list_keys(defaults_);
+  for (const auto& [key, heads] : log.get_all_heads()) keys.insert(key);
+  apply_changes(keys);
 }
 
-MembershipView::MembershipView(CachedMembership cache, bool restores_live_state)
-    : peer_states_(std::exchange(cache.snapshot.peer_states, {})),
-      stored_(std::move(cache.snapshot)),
-      merged_(stored_),
-      has_cache_checksum_(cache.has_checksum),
-      restores_live_state_(restores_live_state) {
-  check_times(std::nullopt);
-}
-
-bool MembershipView::merge_stored_snapshot(MembershipSnapshot stored,
-                                           std::optional<ClusterTime> cluster_now) {
-  const MembershipSnapshot known = merged_;
-  const bool was_confirmed = std::exchange(is_confirmed_, true);
-  const bool supersedes_cache =
-      !was_confirmed && stored.store_id == known.store_id && stored.revision >= known.revision;
-  stored_ = std::move(stored);
-  later_stages_.clear();
-  for (const StageRecord& stage : known.membership.stages) {
-    if (supersedes_cache || is_from_configuration(stage)) continue;
-    const StageRecord* stored_stage = find_stage(stored_.membership, stage.name);
-    StageRecord merged =
-        stored_stage != nullptr ? merge_stage_records(*stored_stage, stage) : stage;
-    if (!was_confirmed && !restores_live_state_) merged = merge_old_stage_copy(stored_stage, stage);
-    if (stored_stage == nullptr || merged != *stored_stage)
-      later_stages_.push_back(std::move(merged));
+bool MembershipView::apply_changes(const std::set<CommandKey>& keys, bool defers_live) {
+  bool has_changed = false;
+  std::set<StageName> stages;
+  if (!defers_live) stages.swap(deferred_stages_);
+  for (const CommandKey& key : keys) {
+    if (key.kind == CommandKind::Node) {
+      has_changed |= update_node(key.subject);
+    } else {
+      stages.insert(key.subject);
+    }
   }
-  rebuild_merged_snapshot();
-  return check_times(cluster_now) || !was_confirmed || merged_ != known;
+  for (const StageName& name : stages) has_changed |= update_stage(name, defers_live);
+  return has_changed;
 }
 
-bool MembershipView::check_times(std::optional<ClusterTime> cluster_now) {
-  has_cluster_time_ = cluster_now.has_value();
-  const auto is_in_future = [&](const StageRecord& stage) {
-    return cluster_now && has_future_change_time(stage, *cluster_now);
-  };
-  // Without a state that an operator has set, the node's own is still the best one to apply.
-  std::size_t erased_count = std::erase_if(later_stages_, [&](const StageRecord& stage) {
-    return is_in_future(stage) && get_change_time(stored_, stage.name) != ClusterTime();
-  });
-  if (erased_count > 0) rebuild_merged_snapshot();
-  erased_count += std::erase_if(peer_states_, [&](const StageRecord& stage) {
-    return is_in_future(stage) || supersedes_peer_state(merged_, stage);
-  });
+bool MembershipView::drop_defaults() {
+  return apply_changes(list_keys(std::exchange(defaults_, {})), /*defers_live=*/true);
+}
 
-  std::set<StageName> withheld_stages;
-  for (StageRecord stage : merged_.membership.stages) {
-    apply_peer_state(stage);
-    if (stage.state_change_time == ClusterTime()) continue;
-    if (!cluster_now || is_in_future(stage) || !is_trusted(stage))
-      withheld_stages.insert(stage.name);
+bool MembershipView::update_node(const NodeName& name) {
+  std::optional<NodeRecord> node = find_node_record(log_, name);
+  if (log_.get_heads({CommandKind::Node, name}).empty()) {
+    if (const NodeRecord* default_node = find_node(defaults_, name)) node = *default_node;
   }
-  return std::exchange(withheld_stages_, withheld_stages) != withheld_stages || erased_count > 0;
+  return set_record(membership_.nodes, name, std::move(node));
 }
 
-bool MembershipView::merge_applied_state(const StageName& name, const StageStateVersion& state,
-                                         std::optional<ClusterTime> cluster_now) {
-  StageRecord stage{.name = name, .state_change_time = get_change_time(merged_, name)};
-  apply_peer_state(stage);
-  if (state.change_time <= stage.state_change_time) return false;
-  set_state_version(stage, state);
-  if (cluster_now && has_future_change_time(stage, *cluster_now)) return false;
-  const std::size_t erased_count =
-      std::erase_if(peer_states_, [&](const StageRecord& other) { return other.name == name; });
-  const bool is_off_air = state.state != StageState::Live;
-  if (is_off_air) peer_states_.push_back(std::move(stage));
-  return check_times(cluster_now) || is_off_air || erased_count > 0;
-}
-
-void MembershipView::apply_peer_state(StageRecord& stage) const {
-  const auto state = std::ranges::find(peer_states_, stage.name, &StageRecord::name);
-  if (state != peer_states_.end()) set_state_version(stage, get_state_version(*state));
-}
-
-void MembershipView::raise_cache_trust(CacheTrust trust) {
-  if (has_cache_checksum_) cache_trust_ = std::max(cache_trust_, trust);
-}
-
-Membership MembershipView::get_membership() const {
-  Membership membership = merged_.get_current_membership();
-  for (StageRecord& stage : membership.stages) {
-    apply_peer_state(stage);
-    if (withheld_stages_.contains(stage.name)) stage.state_change_time = ClusterTime();
+bool MembershipView::update_stage(const StageName& name, bool defers_live) {
+  const bool has_head = !log_.get_heads({CommandKind::StageSettings, name}).empty();
+  const StageRecord* default_stage = find_stage(defaults_, name);
+  std::optional<StageRecord> stage = find_stage_settings(log_, name);
+  if (!has_head && default_stage != nullptr) stage = *default_stage;
+  const bool is_removed = has_head && !stage;
+  if (is_removed) stage = StageRecord{.name = name, .state = StageState::Ended};
+  if (stage) {
+    // The file of an earlier release has a state that the log does not have yet.
+    if (log_.list_stage_batches(name).empty() && !is_removed && default_stage != nullptr &&
+        default_stage->state_change_time != ClusterTime())
+      stage = *default_stage;
+    apply_stage_commands(*stage, log_);
+    stage->is_removed = is_removed;
+    const StageRecord* previous = find_stage(membership_, name);
+    if (defers_live && !is_removed && stage->state == StageState::Live &&
+        (previous == nullptr || previous->state != StageState::Live)) {
+      deferred_stages_.insert(name);
+      return false;
+    }
   }
-  return membership;
+  const bool has_tombstone_changed =
+      set_record(membership_.removed_stages, name, is_removed ? stage : std::nullopt);
+  return set_record(membership_.stages, name, is_removed ? std::nullopt : stage) ||
+         has_tombstone_changed;
 }
 
-std::vector<StageRecord> MembershipView::list_lost_stages() const {
-  std::vector<StageRecord> stages = later_stages_;
-  std::erase_if(stages, [this](const StageRecord& stage) {
-    // The cluster time starts together with the media, which is too late for an off-air state.
-    const bool is_urgent = !has_cluster_time_ &&
-                           (stage.state != StageState::Live || stage.is_removed) &&
-                           !has_exact_change_time(stored_, stage.name);
-    return withheld_stages_.contains(stage.name) && !is_urgent;
-  });
-  return stages;
-}
-
-void MembershipView::add_revoked_tickets(const std::vector<std::string>& ids) {
-  std::vector<std::string>& revoked_tickets = merged_.membership.revoked_tickets;
-  std::ranges::set_union(std::exchange(revoked_tickets, {}), ids,
-                         std::back_inserter(revoked_tickets));
-}
-
-std::vector<std::string> MembershipView::list_lost_revocations() const {
-  std::vector<std::string> ids;
-  std::ranges::set_difference(merged_.membership.revoked_tickets,
-                              stored_.membership.revoked_tickets, std::back_inserter(ids));
-  return ids;
-}
-
-bool MembershipView::is_trusted(const StageRecord& stage) const {
-  const bool is_live = stage.state == StageState::Live;
-  return is_confirmed_ ||
-         cache_trust_ >= (is_live ? CacheTrust::AllRecords : CacheTrust::OffAirRecords);
-}
-
-void MembershipView::rebuild_merged_snapshot() {
-  const std::vector<std::string> revoked_tickets = std::move(merged_.membership.revoked_tickets);
-  merged_ = stored_;
-  add_revoked_tickets(revoked_tickets);
-  std::vector<StageRecord>& stages = merged_.membership.stages;
-  for (const StageRecord& later : later_stages_) {
-    const auto stage = std::ranges::lower_bound(stages, later.name, {}, &StageRecord::name);
-    const bool is_listed = stage != stages.end() && stage->name == later.name;
-    stages.insert(is_listed ? stages.erase(stage) : stage, later);
-    merged_.store_id.clear();
+MembershipSnapshot make_membership_snapshot(const CommandLog& log, const Membership& membership,
+                                            std::string store_id) {
+  MembershipSnapshot snapshot{std::move(store_id),
+                              static_cast<std::int64_t>(log.get_change_count()),
+                              {.nodes = membership.nodes}};
+  std::ranges::merge(membership.stages, membership.removed_stages,
+                     std::back_inserter(snapshot.membership.stages), {}, &StageRecord::name,
+                     &StageRecord::name);
+  for (const auto& [key, heads] : log.get_all_heads()) {
+    const Duration wall_time = find_latest_head(heads)->command.wall_time;
+    if (key.kind == CommandKind::Node && wall_time >= min_command_time && !is_expired_node(heads))
+      snapshot.node_versions[key.subject] = wall_time.count();
   }
+  return snapshot;
 }
 
 }  // namespace voxcast

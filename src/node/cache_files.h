@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "control/membership_view.h"
+#include "control/migration/legacy_snapshot.h"
 #include "runtime/state_file.h"
-#include "runtime/state_file_writer.h"
 
 // The files in a node's data directory. A node without them starts from the configuration and from
 // its peers.
@@ -27,9 +26,8 @@ std::optional<std::pair<Value, StateFile>> load_cache_file(
   return std::nullopt;
 }
 
-CachedMembership load_membership(const std::filesystem::path& data_directory,
-                                 Membership initial_membership);
-void save_membership(StateFileWriter& writer, const std::filesystem::path& data_directory,
-                     const MembershipSnapshot& cache);
+// These are for the files in which releases up to 0.2.0 kept the membership.
+std::optional<LegacySnapshot> load_legacy_membership(const std::filesystem::path& data_directory);
+void remove_legacy_membership(const std::filesystem::path& data_directory);
 
 }  // namespace voxcast

@@ -40,6 +40,12 @@ NodeConnectivity::NodeConnectivity(NodeProcess& process,
 
 NodeConnectivity::~NodeConnectivity() { process_.get_loop().remove_state_machine(timer_); }
 
+Transport& NodeConnectivity::get_role_transport() {
+  const Role role = process_.get_node().role;
+  if (role == Role::Rig || role == Role::Encoder) return process_.get_network();
+  return acceptor_;
+}
+
 void NodeConnectivity::set_handler(ConnectionHandler& handler) {
   Network& network = process_.get_network();
   const NodeConfig& node = process_.get_node();
@@ -53,9 +59,9 @@ void NodeConnectivity::set_handler(ConnectionHandler& handler) {
   }
 }
 
-void NodeConnectivity::set_membership(Membership membership) {
+void NodeConnectivity::set_membership(const Membership& membership) {
   if (!connector_) return;
-  membership_ = std::move(membership);
+  membership_ = membership;
   update_connector();
 }
 

@@ -23,10 +23,12 @@ class NodeConnectivity {
   // Relays and archive nodes reach encoders through these two.
   Transport& get_transport() { return acceptor_; }
   HttpClient& get_http_client() { return gateway_client_; }
+  // The transport to which the handler's connections belong.
+  Transport& get_role_transport();
 
   // Replaces Network::set_handler().
   void set_handler(ConnectionHandler& handler);
-  void set_membership(Membership membership);
+  void set_membership(const Membership& membership);
   bool is_outbound_only() const { return agent_ && agent_->is_outbound_only(); }
 
  private:

@@ -4,7 +4,8 @@
 
 #include "control/control_routes.h"
 #include "control/json_types.h"
-#include "control/revocations.h"
+#include "control/log/log_peers.h"
+#include "control/stage_routes.h"
 #include "node/cache_files.h"
 #include "node/wall_clock.h"
 #include "runtime/clock.h"
@@ -15,7 +16,6 @@ namespace {
 constexpr const char* timebase_file_name = "timebase.json";
 constexpr const char* outbound_only_file_name = "outbound_only.json";
 constexpr Duration write_retry_interval = 250ms;
-constexpr Duration stage_state_check_interval = 100ms;
 constexpr Duration host_address_check_interval = 1s;
 // A subscriber with nowhere else to go never leaves.
 constexpr Duration drain_timeout = 5s;
@@ -42,14 +42,6 @@ std::vector<Address> get_rotated_control_addresses(const NodeProcess& process) {
   return addresses;
 }
 
-void log_refused_revocations(std::size_t ticket_count) {
-  spdlog::warn(
-      "etcd lacks {} of the revoked_tickets in membership.json, and takes unsigned ones only at "
-      "this node's "
-      "first start; repeat them with `voxcast ticket revoke`",
-      ticket_count);
-}
-
 void log_poll_error(const Error& error) {
   spdlog::info("no control node supplies the membership: {}", error.message);
 }
@@ -61,15 +53,19 @@ RoleHost::RoleHost(NodeProcess& process)
       timebase_options_(load_timebase_options(process)),
       file_writer_([](const Error& error) { spdlog::warn("{}; retrying", error.message); }),
       host_address_file_(process.get_data_directory(), get_resolver(process.get_loop())),
-      follower_(process.get_network(), get_rotated_control_addresses(process),
-                make_node_record(process.get_node()),
-                load_membership(process.get_data_directory(),
-                                make_initial_membership(process.get_config())),
-                {.handle_change = [this] { handle_membership_change(); },
-                 .get_cluster_time =
-                     [this] { return role_->timebase.find_cluster_time(get_monotonic_time()); },
+      log_files_(process.get_data_directory(),
+                 [](const Error& error) { spdlog::warn("{}", error.message); }),
+      follower_(process.get_network(),
+                {.control_addresses = get_rotated_control_addresses(process),
+                 .own_record = make_node_record(process.get_node()),
+                 .configuration = make_initial_membership(process.get_config()),
+                 .signer = process.get_signer(),
+                 .saved = {log_files_.take_loaded_batches(),
+                           load_legacy_membership(process.get_data_directory())},
+                 .storage = &log_files_,
+                 .handle_change = [this] { handle_membership_change(); },
                  .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process),
-                 .handle_refused_revocations = log_refused_revocations,
+                 .handle_import = std::bind_front(&RoleHost::handle_import, this),
                  .handle_poll_error = log_poll_error}),
       connectivity_(process, get_rotated_control_addresses(process), load_outbound_only(process),
                     [this](bool is_outbound_only) {
@@ -81,47 +77,36 @@ RoleHost::RoleHost(NodeProcess& process)
 }
 
 RoleHost::~RoleHost() {
-  if (revocation_catch_up_) process_.get_loop().remove_state_machine(*revocation_catch_up_);
   process_.get_loop().remove_state_machine(follower_);
 }
 
 void RoleHost::run_callbacks(const RoleCallbacks& role) {
   role_ = &role;
   EventLoop& loop = process_.get_loop();
-  connectivity_.set_handler(role.handler);
+  const Role own_role = process_.get_node().role;
+  LogPeers log_peers(connectivity_.get_role_transport(), role.handler, follower_.get_replica(),
+                     own_role);
+  connectivity_.set_handler(log_peers);
   connectivity_.set_membership(get_membership());
-  process_.serve_status([this](TimePoint now) {
-    save_stage_states();
-    return get_status(now);
-  });
-  loop.start_periodic_timer(stage_state_check_interval, [this](TimePoint) { save_stage_states(); });
-  const SnapshotSigner verifier{.is_control_signature = std::bind_front(
-                                    &Network::verify_control_signature, &process_.get_network())};
-  process_.get_network().add_route(
-      control_routes::add_signed_revocations, {Role::Operator},
-      [this, verifier](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
-        const Status status = follower_.add_signed_revocations({request.body}, verifier);
-        respond(status ? HttpResponse() : make_http_response(status.error()));
-      });
-  process_.get_network().add_route(
-      control_routes::get_cached_membership, {Role::Operator, Role::Relay},
-      [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
-        respond({.body = request.body.empty() ? format_membership_json(follower_.get_snapshot())
-                                              : format_peer_revocations(follower_, request.body)});
-      });
-  if (process_.get_node().role == Role::Relay) {
-    loop.add_state_machine(revocation_catch_up_.emplace(process_.get_network(), follower_,
-                                                        process_.get_node().name, verifier,
-                                                        [this] { update_role_membership(); }));
+  process_.serve_status(std::bind_front(&RoleHost::get_status, this));
+  add_log_routes();
+  if (own_role == Role::Relay) {
+    is_fetching_peer_logs_ = true;
+    tasks_.start_task(follower_.fetch_peer_logs(), [this](const Status&) {
+      is_fetching_peer_logs_ = false;
+      update_role_membership();
+    });
   }
   update_role_membership();
-  loop.start_periodic_timer(write_retry_interval,
-                            [this](TimePoint) { file_writer_.retry_failed_writes(); });
+  loop.start_periodic_timer(write_retry_interval, [this](TimePoint) {
+    file_writer_.retry_failed_writes();
+    log_files_.retry_failed_writes();
+  });
   loop.start_periodic_timer(host_address_check_interval, [this](TimePoint) {
     host_address_file_.save_if_changed(file_writer_);
   });
   if (process_.get_node().role == Role::Encoder) {
-    loop.start_periodic_timer(control_routes::time_report_interval,
+    loop.start_periodic_timer(stage_routes::time_report_interval,
                               std::bind_front(&RoleHost::report_cluster_time, this));
   }
   spdlog::info("listening on {}", format_address(process_.get_node().listen));
@@ -136,26 +121,42 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
   role_ = nullptr;
 }
 
+void RoleHost::add_log_routes() {
+  Network& network = process_.get_network();
+  const auto serve_request = [this](TimePoint, HttpRequest request, HttpResponder responder) {
+    follower_.handle_request(std::move(request), std::move(responder));
+  };
+  network.add_route(control_routes::get_cached_membership, {Role::Operator}, serve_request);
+  for (const char* target : {control_routes::poll_log, control_routes::await_command})
+    network.add_route(target, {Role::Operator, Role::Relay}, serve_request);
+}
+
 void RoleHost::handle_membership_change() {
-  const MembershipSnapshot& snapshot = follower_.get_snapshot();
-  spdlog::info("membership revision {} has {} nodes and {} stages", snapshot.revision,
-               snapshot.membership.nodes.size(), snapshot.get_current_membership().stages.size());
-  connectivity_.set_membership(get_membership());
+  if (role_ == nullptr) return;
+  const Membership& membership = get_membership();
+  spdlog::info("membership revision {} has {} nodes and {} stages",
+               follower_.get_log().get_change_count(), membership.nodes.size(),
+               membership.stages.size());
+  connectivity_.set_membership(membership);
   update_role_membership();
-  if (handle_membership_) handle_membership_(get_membership());
-  if (follower_.is_cacheable())
-    save_membership(file_writer_, process_.get_data_directory(), follower_.get_cache());
+  if (handle_membership_) handle_membership_(membership);
+}
+
+void RoleHost::handle_import(std::size_t refused_count) {
+  if (refused_count == 0) {
+    log_files_.run_when_saved(
+        std::bind_front(remove_legacy_membership, process_.get_data_directory()));
+    return;
+  }
+  spdlog::warn(
+      "etcd lacks {} of the revoked_tickets in membership.json, and takes unsigned ones only at "
+      "the first start of an encoder or archive node; repeat them with `voxcast ticket revoke`",
+      refused_count);
 }
 
 // A relay without a membership has no timebase, so it admits no viewer.
 void RoleHost::update_role_membership() {
-  if (!revocation_catch_up_ || revocation_catch_up_->is_complete())
-    role_->set_membership(get_monotonic_time());
-}
-
-void RoleHost::save_stage_states() {
-  if (!list_stage_states_ || role_ == nullptr) return;
-  for (const auto& [name, state] : list_stage_states_()) follower_.merge_applied_state(name, state);
+  if (!is_fetching_peer_logs_) role_->set_membership(get_monotonic_time());
 }
 
 nlohmann::json RoleHost::get_status(TimePoint now) const {
@@ -164,6 +165,7 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
                            {"is_draining", is_draining_},
                            {"is_outbound_only", connectivity_.is_outbound_only()},
                            {"has_control_connection", follower_.is_connected()}};
+  status["revoked_ticket_count"] = follower_.get_log().get_revocations().count_revocations();
   const UdpCounters& udp = process_.get_network().get_udp_counters();
   status["udp"] = {{"send_errors_total", udp.send_error_count.load()},
                    {"receive_drops_total", udp.receive_drop_count.load()}};
@@ -193,7 +195,7 @@ void RoleHost::report_cluster_time(TimePoint now) {
   const std::optional<ClusterTime> time = role_->timebase.find_cluster_time(now);
   if (!time || !follower_.is_connected() || std::exchange(is_reporting_time_, true)) return;
   tasks_.start_task(
-      control_nodes_.call_any_node({control_routes::report_cluster_time, dump_json(*time)}),
+      control_nodes_.call_any_node({stage_routes::report_cluster_time, dump_json(*time)}),
       [this](const Result<std::string>&) { is_reporting_time_ = false; });
 }
 

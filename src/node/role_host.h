@@ -1,12 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <optional>
 
 #include "cluster/timebase.h"
 #include "control/membership_follower.h"
-#include "control/revocation_catch_up.h"
 #include "node/host_address_file.h"
+#include "node/log_file.h"
 #include "node/node_connectivity.h"
 #include "node/node_process.h"
 #include "runtime/state_file_writer.h"
@@ -23,18 +22,12 @@ class RoleHost : private TimeStore {
   NodeProcess& get_process() { return process_; }
   NodeConnectivity& get_connectivity() { return connectivity_; }
   const TimebaseOptions& get_timebase_options() const { return timebase_options_; }
-  MembershipFollower& get_follower() { return follower_; }
-  Membership get_membership() const { return follower_.get_membership(); }
+  LogReplica& get_log_replica() { return follower_.get_replica(); }
+  const Membership& get_membership() const { return follower_.get_membership(); }
   bool is_membership_confirmed() const { return follower_.is_confirmed(); }
   // handler is called after each change of the membership, during run_role().
   void set_membership_handler(std::function<void(const Membership&)> handler) {
     handle_membership_ = std::move(handler);
-  }
-  // provider returns the states that the role applies, during run_role(). They are saved regularly,
-  // and whenever a status confirms them.
-  using StageStateProvider = std::function<std::map<StageName, StageStateVersion>()>;
-  void set_stage_state_provider(StageStateProvider provider) {
-    list_stage_states_ = std::move(provider);
   }
 
   // Writes a state file in the data directory, without waiting for the disk. A failed write is
@@ -69,7 +62,8 @@ class RoleHost : private TimeStore {
   void run_callbacks(const RoleCallbacks& role);
   void handle_membership_change();
   void update_role_membership();
-  void save_stage_states();
+  void handle_import(std::size_t refused_count);
+  void add_log_routes();
   void report_cluster_time(TimePoint now);
   nlohmann::json get_status(TimePoint now) const;
 
@@ -77,14 +71,14 @@ class RoleHost : private TimeStore {
   TimebaseOptions timebase_options_;
   const RoleCallbacks* role_ = nullptr;
   std::function<void(const Membership&)> handle_membership_;
-  StageStateProvider list_stage_states_;
   bool is_draining_ = false;
   std::atomic<int> pending_time_write_count_ = 0;
   StateFileWriter file_writer_;  // A stalled disk must not stall the show.
   HostAddressFile host_address_file_;
+  LogFiles log_files_;
   MembershipFollower follower_;
   NodeConnectivity connectivity_;
-  std::optional<RevocationCatchUp> revocation_catch_up_;  // Only for a relay.
+  bool is_fetching_peer_logs_ = false;
   NodeGroupClient control_nodes_;
   bool is_reporting_time_ = false;
   TaskGroup tasks_;

@@ -42,7 +42,7 @@ Task<std::vector<Result<std::string>>> OperatorClient::call_nodes(std::vector<Ad
 
 Task<Result<Membership>> OperatorClient::fetch_membership_from(Address address) {
   const Result<std::string> body = co_await call_node(*gateway_client_, address, Role::Control,
-                                                      {control_routes::poll_membership});
+                                                      {control_routes::get_membership});
   VOXCAST_CO_RETURN_IF_ERROR(body);
   const auto snapshot = parse_membership_json<MembershipSnapshot>(*body);
   VOXCAST_CO_RETURN_IF_ERROR(snapshot);

@@ -1,12 +1,14 @@
 #pragma once
 
+#include "control/log/command.h"
 #include "operator/operator_client.h"
 
 namespace voxcast {
 
-// Stores the revocations in etcd, and also sends them to each configured relay and encoder, so that
-// they take effect without etcd. Returns the relays that did not answer.
+// Stores the revocations in etcd, and sends them to each relay and encoder that does not confirm
+// them, so that they take effect without etcd. Returns the relays that did not answer. Fails if
+// those are more than half, or if etcd has not stored the revocations.
 Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
-                                                   std::vector<std::string> ids);
+                                                   std::vector<Revocation> revocations);
 
 }  // namespace voxcast

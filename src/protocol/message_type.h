@@ -45,9 +45,9 @@ enum class MessageType : std::uint8_t {
   OutboundNodeList = 0x35,
   AddressedRequest = 0x36,
   SignedPayload = 0x37,
-  RevocationRequest = 0x38,
-  RevocationPage = 0x39,
-  RevocationStatus = 0x3a,
+  LogRequest = 0x38,
+  LogPage = 0x39,
+  LogStatus = 0x3a,
 
   // 0x40-0x7f: media and its feedback, defined in delivery/.
   Media = 0x40,
@@ -71,7 +71,7 @@ inline MessageType get_message_type(ByteSpan message) {
 constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
-         type != TimebaseResponse && type != SignedStageState && type != RevocationRequest &&
+         type != TimebaseResponse && type != SignedStageState && type != LogRequest && type != LogPage && type != LogStatus &&
          type != FrameRequest && type != RelayCountReport && type != TimeServiceRequest && type != TimeServiceResponse;
 }
 

@@ -5,14 +5,14 @@
 
 namespace voxcast {
 
-class MembershipFollower;
+class LogReplica;
 
 struct RelayOptions {
   NodeName name;
   AdmissionOptions admission;
   TimebaseOptions timebase;
   std::uint64_t seed = 0;  // Should differ between runs: viewer identifiers derive from it.
-  MembershipFollower* follower = nullptr;  // Holds the revocations to exchange with other nodes.
+  LogReplica* log = nullptr;  // Optional. It holds the revocations, and must outlive the relay.
 };
 
 }  // namespace voxcast

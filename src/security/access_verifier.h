@@ -36,6 +36,7 @@ struct Ticket {
 struct ValidTicket {
   Ticket ticket;
   Duration remaining_lifetime{};
+  Duration expiry_unix_time{};  // The claim exp.
 };
 
 enum class TicketFault : std::uint8_t {
@@ -57,6 +58,7 @@ struct ResumeGrant {
   ClusterTime admission_time;   // When the ticket itself was accepted.
   ClusterTime claim_time;       // When viewer_id took a seat; a page reload takes it again.
   ClusterTime ticket_expiry_time;
+  Duration ticket_expiry_unix_time{};  // The claim exp. Zero in a token of 0.2.0.
   bool operator==(const ResumeGrant&) const = default;
 };
 

@@ -8,6 +8,7 @@ namespace {
 
 // Tokens of protocol version 2 have the same key, and start with 64 random bits.
 constexpr std::uint64_t format_version = 3;
+constexpr std::uint64_t max_unix_time_s = std::uint64_t{1} << 40;
 
 }  // namespace
 
@@ -23,6 +24,8 @@ Bytes serialize_resume_grant(const ResumeGrant& grant) {
   writer.write_string(grant.ticket.id);
   writer.write_varint(grant.ticket.stages.size());
   for (const StageName& stage : grant.ticket.stages) writer.write_string(stage);
+  writer.write_varint(
+      static_cast<std::uint64_t>(std::chrono::floor<std::chrono::seconds>(grant.ticket_expiry_unix_time).count()));
   return payload;
 }
 
@@ -37,6 +40,8 @@ Result<ResumeGrant> parse_resume_grant(ByteSpan payload) {
   grant.ticket.id = reader.read_string();
   grant.ticket.stages.resize(reader.read_varint<std::size_t>(reader.get_remaining_size()));
   for (StageName& stage : grant.ticket.stages) stage = reader.read_string();
+  if (reader.get_remaining_size() > 0)
+    grant.ticket_expiry_unix_time = std::chrono::seconds(reader.read_varint<std::uint64_t>(max_unix_time_s));
   if (reader.has_failed())
     return make_error(ErrorCode::PermissionDenied, "the resume token has an unknown format");
   return grant;

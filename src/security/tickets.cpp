@@ -76,7 +76,9 @@ TicketVerdict check_claims(const nlohmann::json& claims, const std::string& audi
     const double lifetime_s = claims.at("exp").get<double>() - now_s;
     if (lifetime_s <= 0) return TicketFault::Expired;
     if (now_s + not_before_leeway_s < claims.value("nbf", 0.0)) return TicketFault::NotYetValid;
-    return ValidTicket{std::move(ticket), from_seconds(std::min(lifetime_s, max_lifetime_s))};
+    const double limited_lifetime_s = std::min(lifetime_s, max_lifetime_s);
+    return ValidTicket{std::move(ticket), from_seconds(limited_lifetime_s),
+                       std::chrono::ceil<std::chrono::seconds>(from_seconds(std::min(claims["exp"].get<double>(), now_s + max_lifetime_s)))};
   } catch (const nlohmann::json::exception&) {
     return TicketFault::Malformed;
   }
@@ -213,6 +215,23 @@ std::optional<std::string> read_ticket_id(std::string_view token) {
   const auto id = claims.find("jti");
   if (id == claims.end() || !id->is_string()) return std::nullopt;
   return id->get<std::string>();
+}
+
+std::optional<Duration> read_verified_expiry_time(const std::string& ticket_public_key_pem,
+                                                  std::string_view token) {
+  const std::optional<SignedText> parts = split_token(token, max_token_size);
+  const std::string signature = parts ? decode_base64url(parts->signature) : "";
+  if (signature.size() != 2 * p256_scalar_size) return std::nullopt;
+  for (const std::string& pem : split_pem_blocks(ticket_public_key_pem)) {
+    const auto key = require_p256_key(parse_public_key(pem), "ticket public key");
+    if (!key || !has_es256_signature(parts->text, signature, **key)) continue;
+    const nlohmann::json claims = parse_claims(*parts);
+    const auto expiry = claims.find("exp");
+    if (expiry == claims.end() || !expiry->is_number()) break;
+    if (const double time_s = expiry->get<double>(); time_s > 0 && time_s < max_lifetime_s)
+      return std::chrono::ceil<std::chrono::seconds>(from_seconds(time_s));
+  }
+  return std::nullopt;
 }
 
 Result<std::unique_ptr<AccessVerifier>> create_access_verifier(

@@ -24,6 +24,10 @@ Result<std::string> issue_ticket(const std::string& private_key_pem, const Ticke
                                  const std::string& audience = "");
 // Returns the id of a ticket without verifying it, or nothing if token is not a JWT with an id.
 std::optional<std::string> read_ticket_id(std::string_view token);
+// Returns the claim exp as a Unix time, or nothing unless a key of ticket_public_key_pem has signed
+// token.
+std::optional<Duration> read_verified_expiry_time(const std::string& ticket_public_key_pem,
+                                                  std::string_view token);
 
 // Accepts tickets of every key in ticket_public_key_pem. One with the claim aud must name audience.
 Result<std::unique_ptr<AccessVerifier>> create_access_verifier(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/log/command.h"
+#include "control/log/subtree_report.h"
 
 // What two replicas of the log exchange. See docs/protocol.md.
 namespace voxcast {
@@ -8,7 +9,7 @@ namespace voxcast {
 // Tells the peer of a connection which commands the sender has.
 struct LogStatus {
   static constexpr MessageType type = MessageType::LogStatus;
-  static constexpr std::size_t max_id_count = 48;
+  static constexpr std::size_t max_id_count = 24;
 
   std::uint32_t probe_id = 0;  // Unless 0, the peer answers with its own status.
   std::uint32_t answered_probe_id = 0;
@@ -16,6 +17,7 @@ struct LogStatus {
   // relies only on relays of a lower order, which rules out cycles.
   std::optional<std::uint64_t> source_order;
   bool uses_source = false;   // The recipient is one of the sender's sources.
+  bool reports_subtree = false;  // It is the first of them.
   bool is_following = false;  // The sender is to be told of each change at once.
   bool is_current = false;    // As in LogReplica.
   std::uint64_t digest = 0;
@@ -24,10 +26,11 @@ struct LogStatus {
   // With last_ids, the recipient knows of the sender's changes up to this one.
   std::uint64_t announced_count = 0;
   std::vector<CommandId> last_ids;  // Of the runs that have changed.
+  std::optional<SubtreeReport> subtree;  // Until the recipient has answered it.
   static auto get_fields(auto& self) {
-    return std::tie(self.probe_id, self.answered_probe_id, self.source_order, self.uses_source, self.is_following,
+    return std::tie(self.probe_id, self.answered_probe_id, self.source_order, self.uses_source, self.reports_subtree, self.is_following,
                     self.is_current, self.digest, self.change_count, self.received_count,
-                    self.announced_count, self.last_ids);
+                    self.announced_count, self.last_ids, self.subtree);
   }
 };
 
@@ -78,13 +81,13 @@ struct LogPollResponse {
   std::uint64_t digest = 0;
   // False if the poll had no summary although the digests differ, or if batches reached max_size.
   bool is_complete = true;
-  bool has_store_path = true;  // As in LogReplica.
+  bool is_confirmed = true;  // As in MembershipFollower.
   std::string store_id;  // From a control node.
   std::vector<CommandBatch> batches;
   // The server's last commands of the runs in which the client has more.
   std::vector<CommandId> requested_ids;
   static auto get_fields(auto& self) {
-    return std::tie(self.digest, self.is_complete, self.has_store_path, self.store_id, self.batches,
+    return std::tie(self.digest, self.is_complete, self.is_confirmed, self.store_id, self.batches,
                     self.requested_ids);
   }
 };

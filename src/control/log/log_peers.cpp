@@ -14,6 +14,8 @@ constexpr Duration source_timeout = 2s;
 constexpr Duration new_link_duration = source_timeout + following_probe_interval;
 // The role closes its connections without notice. This exceeds the transport's own timeout.
 constexpr Duration link_timeout = 40s;
+// A relay reports its subtree without the relays that take longer.
+constexpr Duration subtree_timeout = 150ms;
 constexpr Duration min_update_interval = 20ms;
 constexpr Duration download_retry_interval = 250ms;
 constexpr int max_download_timeout_count = 4;
@@ -93,6 +95,11 @@ void LogPeers::handle_status(TimePoint now, ConnectionId connection, Link& link,
   if (is_answer) {
     link.round_trip_time = now - link.probe_time;
     link.unanswered_probe_count = 0;
+    link.acknowledged_subtree = link.probed_subtree;
+  }
+  if (status.subtree) {
+    link.subtree = *std::exchange(status.subtree, {});
+    update_time_ = now;
   }
   for (const CommandId id : std::exchange(status.last_ids, {})) {
     if (log_.contains_command(id) || link.missing_sequences.size() >= max_missing_run_count) continue;
@@ -131,6 +138,7 @@ void LogPeers::send_status(TimePoint now, ConnectionId connection, Link& link, b
                            std::uint32_t answered_probe_id) {
   LogStatus status{.answered_probe_id = answered_probe_id,
                    .uses_source = link.is_source,
+                   .reports_subtree = connection == first_source_,
                    .is_following = is_following(now, link),
                    .is_current = replica_.is_current(),
                    .digest = log_.get_digest(),
@@ -138,7 +146,7 @@ void LogPeers::send_status(TimePoint now, ConnectionId connection, Link& link, b
                    .received_count = link.received_count};
   if (is_relay_ && replica_.has_store_path() &&
       (link.is_follower || follower_count_ < max_follower_count))
-    status.source_order = replica_.get_relay_order();
+    status.source_order = replica_.get_position().relay_order;
   // The digests of a new connection are usually equal.
   if (link.status) {
     status.announced_count = log_.get_change_count();
@@ -152,7 +160,8 @@ void LogPeers::send_status(TimePoint now, ConnectionId connection, Link& link, b
       status.last_ids.push_back({run->second, log_.get_last_sequence(run->second)});
     }
   }
-  if (is_probe || !status.last_ids.empty()) {
+  if (owes_subtree(connection, link)) status.subtree = link.probed_subtree = replica_.get_links().subtree;
+  if (is_probe || !status.last_ids.empty() || status.subtree) {
     status.probe_id = ++link.probe_id;
     link.probe_time = now;
     ++link.unanswered_probe_count;
@@ -188,11 +197,13 @@ void LogPeers::update_links(TimePoint now) {
       std::exchange(announced_change_count_, log_.get_change_count()) != log_.get_change_count();
   if (!links_.contains(downloading_connection_)) downloading_connection_ = 0;
 
-  TimePoint next_time = no_timeout;
+  if (has_log_changed) log_change_time_ = now;
+  TimePoint next_time = update_subtree(now);
   bool is_downloading = false;
   for (auto& [connection, link] : links_) {
     const bool has_news = has_log_changed && link.acknowledged_count < log_.get_change_count();
     if (now >= get_probe_time(now, link) ||
+        (owes_subtree(connection, link) && link.probed_subtree != replica_.get_links().subtree) ||
         ((has_news || have_flags_changed) && (is_following(now, link) || is_followed(now, link))))
       send_status(now, connection, link, true);
     next_time = std::min(next_time, get_probe_time(now, link));
@@ -228,7 +239,7 @@ void LogPeers::update_links(TimePoint now) {
 
 bool LogPeers::can_be_source(TimePoint now, const Link& link) const {
   return is_relay_ && link.is_relay && link.status && link.status->source_order &&
-         *link.status->source_order < replica_.get_relay_order() && !link.has_sent_invalid_batch &&
+         *link.status->source_order < replica_.get_position().relay_order && !link.has_sent_invalid_batch &&
          now < link.heard_time + (link.is_source ? source_timeout : following_probe_interval);
 }
 
@@ -244,15 +255,44 @@ void LogPeers::select_sources(TimePoint now) {
     }
   }
   source_count_ = 0;
+  const auto first_source = links_.find(first_source_);
+  if (first_source == links_.end() || !first_source->second.is_source)
+    first_source_ = candidates.empty() ? 0 : candidates.begin()->second.first;
   for (const auto& [cost, candidate] : candidates) {
     const auto [connection, link] = candidate;
     const bool was_source = std::exchange(link->is_source, source_count_ < max_source_count);
     source_count_ += link->is_source;
+    if (!link->is_source && connection == first_source_)
+      first_source_ = candidates.begin()->second.first;
     if (link->is_source && !was_source) send_status(now, connection, *link, true);
   }
   LogReplica::Links links = replica_.get_links();
   links.has_source = source_count_ > 0;
   replica_.set_links(links);
+}
+
+TimePoint LogPeers::update_subtree(TimePoint now) {
+  const LogReplica::Position& position = replica_.get_position();
+  if (position.digest != log_.get_digest()) return no_timeout;
+  std::set<std::uint32_t> indices;
+  if (position.node_index) indices.insert(*position.node_index);
+  for (const auto& [connection, link] : links_) {
+    if (link.subtree.digest == position.digest) {
+      indices.merge(link.subtree.get_indices());
+    } else if (link.is_follower && link.status->reports_subtree &&
+               now < log_change_time_ + subtree_timeout) {
+      return log_change_time_ + subtree_timeout;
+    }
+  }
+  LogReplica::Links links = replica_.get_links();
+  links.subtree.digest = position.digest;
+  links.subtree.set_indices(indices);
+  replica_.set_links(links);
+  return no_timeout;
+}
+
+bool LogPeers::owes_subtree(ConnectionId connection, const Link& link) const {
+  return connection == first_source_ && link.acknowledged_subtree != replica_.get_links().subtree;
 }
 
 bool LogPeers::is_following(TimePoint now, const Link& link) const {

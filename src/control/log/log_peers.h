@@ -32,7 +32,9 @@ class LogPeers : public ConnectionHandler {
     bool is_relay = false;
     TimePoint connect_time;
     TimePoint heard_time = connect_time;
-    std::optional<LogStatus> status;  // The last one, without its last_ids.
+    std::optional<LogStatus> status;  // The last one, without its last_ids and subtree.
+    SubtreeReport subtree;
+    SubtreeReport probed_subtree, acknowledged_subtree;  // This node's.
     std::uint32_t probe_id = 0;
     TimePoint probe_time;
     int unanswered_probe_count = 0;
@@ -62,6 +64,9 @@ class LogPeers : public ConnectionHandler {
   void compare_logs(Link& link) const;
   bool can_be_source(TimePoint now, const Link& link) const;
   void select_sources(TimePoint now);
+  // Returns when to call it again.
+  TimePoint update_subtree(TimePoint now);
+  bool owes_subtree(ConnectionId connection, const Link& link) const;
   bool is_following(TimePoint now, const Link& link) const;
   static bool is_followed(TimePoint now, const Link& link);
   TimePoint get_probe_time(TimePoint now, const Link& link) const;
@@ -78,12 +83,14 @@ class LogPeers : public ConnectionHandler {
   bool is_relay_;
   std::map<ConnectionId, Link> links_;
   std::size_t source_count_ = 0;
+  ConnectionId first_source_ = 0;
   std::size_t follower_count_ = 0;
   ConnectionId downloading_connection_ = 0;  // Unless that download has stalled.
   bool is_downloading_ = false;
   // What the peers have been told.
   std::uint64_t announced_change_count_ = 0;
   std::pair<bool, bool> announced_flags_;
+  TimePoint log_change_time_;
   TimePoint last_time_;
   TimePoint update_time_ = no_timeout;
   TaskGroup tasks_;

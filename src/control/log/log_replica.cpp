@@ -4,6 +4,11 @@
 
 namespace voxcast {
 
+bool is_batch_covered(const CommandBatch& batch, std::span<const CommandId> first_ids) {
+  const auto first_id = std::ranges::lower_bound(first_ids, batch.first_id.run, {}, &CommandId::run);
+  return first_id == first_ids.end() || batch.get_last_id() < *first_id;
+}
+
 Status LogReplica::merge_batch(const CommandBatch& batch) {
   const Result<std::size_t> count = merge_and_save(batch, BatchTrust::Untrusted);
   VOXCAST_RETURN_IF_ERROR(count);
@@ -34,14 +39,17 @@ Result<std::size_t> LogReplica::merge_and_save(const CommandBatch& batch, BatchT
   Result<std::size_t> count = log_.merge_batch(batch, trust);
   if (!count || *count == 0 || storage_ == nullptr) return count;
   storage_->append_batch(batch);
-  if (std::ranges::any_of(batch.commands, is_checkpoint)) {
-    std::vector<CommandId> first_ids;
-    for (const auto& [run_id, run] : log_.get_runs()) {
-      if (!run.batches.empty()) first_ids.push_back(run.batches[0].first_id);
-    }
-    storage_->drop_covered_batches(std::move(first_ids));
-  }
+  if (std::ranges::any_of(batch.commands, is_checkpoint)) compact_storage();
   return count;
+}
+
+void LogReplica::compact_storage() {
+  if (storage_ == nullptr) return;
+  std::vector<CommandId> first_ids;
+  for (const auto& [run_id, run] : log_.get_runs()) {
+    if (!run.batches.empty()) first_ids.push_back(run.batches[0].first_id);
+  }
+  storage_->drop_covered_batches(std::move(first_ids));
 }
 
 void LogReplica::set_links(const Links& links) {

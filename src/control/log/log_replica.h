@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/log/command_log.h"
+#include "control/log/subtree_report.h"
 #include "core/task_timer.h"
 
 namespace voxcast {
@@ -10,9 +11,12 @@ class LogStorage {
  public:
   virtual ~LogStorage() = default;
   virtual void append_batch(const CommandBatch& batch) = 0;
-  // Drops the batches that precede first_ids in their runs, and those of all other runs.
+  // Drops the batches for which is_batch_covered() holds.
   virtual void drop_covered_batches(std::vector<CommandId> first_ids) = 0;
 };
+
+// first_ids is sorted. True if batch precedes the id of its run, or if its run has none.
+bool is_batch_covered(const CommandBatch& batch, std::span<const CommandId> first_ids);
 
 // The log of a rig, encoder, relay or archive node. LogPoller and LogPeers keep it current.
 class LogReplica : public StateMachine {
@@ -27,7 +31,16 @@ class LogReplica : public StateMachine {
     // current. Until then it must forward no media.
     bool is_current = true;
     int download_count = 0;  // Of the peers and control nodes that are known to have more.
+    SubtreeReport subtree;   // Of an earlier digest while the relays below are awaited.
     bool operator==(const Links&) const = default;
+  };
+
+  // What the node's membership implies for it.
+  struct Position {
+    std::uint64_t relay_order = 0;  // As in LogStatus::source_order.
+    // The node's index in the Membership::nodes of the log with digest, if that lists it.
+    std::optional<std::uint32_t> node_index;
+    std::uint64_t digest = 0;
   };
 
   // storage may be null, and already has the batches of log.
@@ -42,6 +55,8 @@ class LogReplica : public StateMachine {
   // Returns the outcome for each batch. Yields between batches, so that media keeps flowing.
   Task<std::vector<Result<std::size_t>>> merge_batches(std::vector<CommandBatch> batches,
                                                        BatchTrust trust);
+  // Drops the saved batches that the log does not have.
+  void compact_storage();
 
   const Links& get_links() const { return links_; }
   void set_links(const Links& links);
@@ -49,9 +64,8 @@ class LogReplica : public StateMachine {
   bool is_current() const { return links_.is_current; }
   // True while more commands are known to exist, which may supersede the present heads.
   bool is_catching_up() const { return links_.download_count > 0; }
-  // A relay's place in the order of LogStatus::source_order.
-  std::uint64_t get_relay_order() const { return relay_order_; }
-  void set_relay_order(std::uint64_t order) { relay_order_ = order; }
+  const Position& get_position() const { return position_; }
+  void set_position(const Position& position) { position_ = position; }
 
   void handle_timeout(TimePoint now) override { timer_.handle_timeout(now); }
   TimePoint get_next_timeout() const override { return timer_.get_next_timeout(); }
@@ -64,7 +78,7 @@ class LogReplica : public StateMachine {
   LogStorage* storage_;
   std::vector<Listener> listeners_;
   Links links_;
-  std::uint64_t relay_order_ = 0;
+  Position position_;
   TaskTimer timer_;
 };
 

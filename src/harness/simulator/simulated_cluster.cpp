@@ -113,7 +113,7 @@ void SimulatedCluster::stop_node(int node_index, EventKind kind) {
   if (node.plan.role == Role::Control) etcd_.stop_member(node_index);
   if (kind == EventKind::DiskLoss) {
     node.disk.erase_files();
-    node.saved_membership.reset();
+    node.saved_batches.clear();
     node.saved_cluster_time = {};
     if (node.plan.role == Role::Control) etcd_.erase_member_disk(node_index);
   }

@@ -12,7 +12,6 @@
 #include "node/enrollment/enrollment_service.h"
 #include "node/etcd/etcd_supervisor.h"
 #include "node/provisioning.h"
-#include "security/node_signature.h"
 #include "security/relay_issuer.h"
 #include "transport/resolver.h"
 
@@ -65,7 +64,7 @@ void add_member_routes(NodeProcess& process, const Address& etcd_address, KeyVal
 // of another control node. The quorum of the others would not have a change that this one confirms.
 Status check_operator_request(const NodeProcess& process, const Membership& membership,
                               const HttpRequest& request) {
-  if (request.peer_role != Role::Operator || request.target == control_routes::poll_membership ||
+  if (request.peer_role != Role::Operator || request.target == control_routes::get_membership ||
       request.target == control_routes::remove_node ||
       process.get_config().get_advertised_addresses(Role::Control).size() > 1)
     return {};
@@ -119,15 +118,12 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
       etcd_store, process.get_node().name,
       process.get_config().get_advertised_addresses(Role::Control).size(), std::ref(handle_damage));
   RecoveringStore store(checksummed_store);
-  const Result<Credentials> credentials =
-      load_node_credentials(process.get_config(), {Role::Control, process.get_node().name});
-  VOXCAST_RETURN_IF_ERROR(credentials);
-  ControlService service(store,
-                         {.store_id = std::to_string(generate_run_seed()),
-                          .membership = make_initial_membership(process.get_config())},
-                         {std::bind_front(sign_document, credentials->own),
-                          std::bind_front(&Network::verify_control_signature, &network)},
-                         read_wall_clock);
+  ControlService service(store, {.name = process.get_node().name,
+                                 .configuration = make_initial_membership(process.get_config()),
+                                 .signer = process.get_signer(),
+                                 .seed = generate_run_seed(),
+                                 .get_wall_time = read_wall_clock,
+                                 .client = &network});
   EtcdSupervisor supervisor(
       process, store, etcd_address, to_address(*peer_address), forces_new_cluster,
       {.has_quorum = [&] { return static_cast<bool>(service.get_store_status()); },
@@ -142,7 +138,7 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   Status config_status;
   add_member_routes(process, etcd_address, store, service, supervisor, config_status);
   network.add_route("/control/",
-                    {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Operator},
+                    {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Control, Role::Operator},
                     [&](TimePoint, HttpRequest request, HttpResponder responder) {
                       Status status = config_status;
                       if (status)

@@ -54,7 +54,7 @@ RelayOptions make_relay_options(RoleHost& host) {
                             static_cast<std::size_t>(node.relay.max_sessions_per_ticket)},
           .timebase = host.get_timebase_options(),
           .seed = generate_run_seed(),
-          .follower = &host.get_follower()};
+          .log = &host.get_log_replica()};
 }
 
 }  // namespace
@@ -72,7 +72,6 @@ Status run_relay_role(RoleHost& host) {
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));
   RelayNode& node = relay.get_node();
   const TimePoint membership_deadline = get_monotonic_time() + membership_timeout;
-  host.set_stage_state_provider([&] { return node.list_stage_states(); });
   process.get_timing_route().set_frame_source(node.get_timing_log(), node.get_timebase());
   host.run_role(node, [&](TimePoint now) {
     const RelayStatus status = node.get_status();

@@ -86,16 +86,8 @@ void SeatExchange::handle_timeout(TimePoint now) {
 void SeatExchange::register_seats(TimePoint now, ConnectionId relay,
                                   const std::vector<Seat>& seats) {
   response_time_ = std::min(response_time_, now + SeatReport::interval / 2);
-  std::vector<Eviction>& evictions = pending_responses_[relay];
-  for (const Seat& seat : seats) {
-    // The reporting relay may reach no control node.
-    if (membership_ &&
-        std::ranges::binary_search(membership_->revoked_tickets, seat.id.ticket_id)) {
-      evictions.push_back({seat.id, EvictionCause::Revoked});
-    } else {
-      registry_.add_seat(now, relay, seat);
-    }
-  }
+  pending_responses_.try_emplace(relay);
+  for (const Seat& seat : seats) registry_.add_seat(now, relay, seat);
 }
 
 }  // namespace voxcast

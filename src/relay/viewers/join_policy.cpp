@@ -1,5 +1,7 @@
 #include "relay/viewers/join_policy.h"
 
+#include "control/log/revocation_set.h"
+
 #include "core/display_timing.h"
 
 namespace voxcast {
@@ -34,9 +36,9 @@ JoinResult convert_fault(TicketFault fault) {
   }
 }
 
-bool is_revoked(const ShardConfiguration& configuration, const Ticket& ticket) {
-  return configuration.membership &&
-         std::ranges::binary_search(configuration.membership->revoked_tickets, ticket.id);
+bool is_revoked(const ShardConfiguration& configuration, const ResumeGrant& grant) {
+  return configuration.revocations != nullptr &&
+         configuration.revocations->refuses_ticket(grant.ticket.id, grant.ticket_expiry_unix_time);
 }
 
 // An expired ticket covers the show in which it expired, or the one that its viewer was waiting
@@ -82,7 +84,7 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
   const bool had_grant = access.grant.has_value();
   verify_credentials(cluster_now, request, access);
   // A revoked ticket does not authenticate the connection.
-  if (!had_grant && access.grant && is_revoked(configuration, access.grant->ticket)) {
+  if (!had_grant && access.grant && is_revoked(configuration, *access.grant)) {
     access = {.verification_failure = JoinResult::TicketRevoked,
               .failed_verification_count = access.failed_verification_count + 1};
   }
@@ -134,7 +136,7 @@ std::optional<JoinResult> JoinPolicy::find_denial_cause(TimePoint now,
                                                         const ShardConfiguration& configuration,
                                                         const ResumeGrant& grant,
                                                         const ShardStage* stage) const {
-  if (is_revoked(configuration, grant.ticket)) return JoinResult::TicketRevoked;
+  if (is_revoked(configuration, grant)) return JoinResult::TicketRevoked;
   if (stage != nullptr &&
       has_access_expired(configuration.clock->get_cluster_time(now), grant, stage->state)) {
     return JoinResult::TicketExpired;
@@ -193,7 +195,8 @@ void JoinPolicy::verify_credentials(ClusterTime cluster_now, const JoinRequest& 
     access.grant = {.ticket = std::move(valid->ticket),
                     .viewer_id = request.viewer_id != 0 ? request.viewer_id : random_.draw_bits(),
                     .admission_time = cluster_now,
-                    .ticket_expiry_time = cluster_now + valid->remaining_lifetime};
+                    .ticket_expiry_time = cluster_now + valid->remaining_lifetime,
+                    .ticket_expiry_unix_time = valid->expiry_unix_time};
     const std::optional<ResumeGrant>& expired = access.expired_grant;
     if (expired && expired->ticket.id == access.grant->ticket.id &&
         expired->viewer_id == request.viewer_id) {

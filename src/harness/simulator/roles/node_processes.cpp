@@ -37,7 +37,8 @@ class RelayProcess : public RoleProcess {
                {.name = node.plan.name,
                 .admission = make_admission_options(node.environment.plan.scale),
                 .timebase = get_timebase_options(),
-                .seed = node.get_run_random().draw_bits()}) {
+                .seed = node.get_run_random().draw_bits(),
+                .log = &get_log_replica()}) {
     start_role(relay_);
     const std::uint64_t report_size = endpoint.counters.seat_report_size;
     if (node.machine.is_metered()) schedule_seat_scan(report_size, report_size);
@@ -87,8 +88,12 @@ class ControlProcess : public Process {
   explicit ControlProcess(SimulatedNode& node)
       : Process(node.endpoint),
         store_(node.environment.etcd, node.endpoint),
-        service_(store_, {.store_id = std::to_string(node.get_run_random().draw_bits()),
-                          .membership = node.environment.initial_membership}) {
+        service_(store_, {.name = node.plan.name,
+                          .configuration = node.environment.initial_membership,
+                          .signer = make_simulated_signer(Role::Control, node.plan.name),
+                          .seed = node.get_run_random().draw_bits(),
+                          .get_wall_time = [&node] { return node.get_wall_time(); },
+                          .client = &http}) {
     add_state_machine(service_);
     http.set_handler([this](TimePoint, HttpRequest request, HttpResponder responder) {
       service_.handle_request(std::move(request), std::move(responder));

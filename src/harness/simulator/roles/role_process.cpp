@@ -22,18 +22,18 @@ TimeServiceOptions make_time_service_options(const SimulatedNode& node) {
 RoleProcess::RoleProcess(SimulatedNode& node)
     : Process(node.endpoint),
       node_(node),
-      follower_(http, get_control_addresses(),
-                *find_node(node.environment.initial_membership, node.plan.name),
-                {node.saved_membership.value_or(
-                    MembershipSnapshot{.membership = node.environment.initial_membership})},
-                {.handle_change = [this] { handle_membership_change(); },
-                 .get_cluster_time = [this] { return find_cluster_time(); }}) {
+      follower_(http, {.control_addresses = get_control_addresses(),
+                       .own_record = *find_node(node.environment.initial_membership, node.plan.name),
+                       .configuration = node.environment.initial_membership,
+                       .signer = make_simulated_signer(node.plan.role, node.plan.name),
+                       .saved = {node.saved_batches},
+                       .storage = this,
+                       .handle_change = [this] { handle_membership_change(); }}) {
   add_state_machine(follower_);
 }
 
 TimebaseOptions RoleProcess::get_timebase_options() const {
-  const Duration wall_time = std::max(0us, node_.machine.get_time() + node_.wall_clock_offset);
-  return {.wall_clock_offset = wall_time - node_.machine.get_local_time().time_since_epoch(),
+  return {.wall_clock_offset = node_.get_wall_time() - node_.machine.get_local_time().time_since_epoch(),
           .persisted_time = node_.saved_cluster_time,
           .time_service = make_time_service_options(node_)};
 }
@@ -49,7 +49,22 @@ void RoleProcess::handle_membership_change() {
   node_.machine.charge_operation(CpuOperation::MembershipChange);
   node_.machine.charge_operation(CpuOperation::MembershipNode, node_.environment.plan.nodes.size());
   apply_membership_();
-  if (can_save_files() && follower_.is_confirmed()) node_.saved_membership = follower_.get_cache();
+}
+
+void RoleProcess::append_batch(const CommandBatch& batch) {
+  unsaved_batches_.push_back(batch);
+  save_batches();
+}
+
+void RoleProcess::drop_covered_batches(std::vector<CommandId> first_ids) {
+  if (!unsaved_batches_.empty()) return;
+  std::erase_if(node_.saved_batches,
+                [&](const CommandBatch& batch) { return is_batch_covered(batch, first_ids); });
+}
+
+void RoleProcess::save_batches() {
+  if (!can_save_files()) return;
+  std::ranges::move(std::exchange(unsaved_batches_, {}), std::back_inserter(node_.saved_batches));
 }
 
 void RoleProcess::schedule_timebase_save(const Timebase& timebase) {
@@ -57,6 +72,7 @@ void RoleProcess::schedule_timebase_save(const Timebase& timebase) {
     if (can_save_files()) {
       node_.saved_cluster_time = timebase.get_time_to_persist(node_.machine.get_local_time());
     }
+    save_batches();
     schedule_timebase_save(timebase);
   });
 }

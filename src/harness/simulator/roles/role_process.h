@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/timebase.h"
+#include "control/log/log_peers.h"
 #include "control/membership_follower.h"
 #include "harness/simulator/network/process.h"
 #include "harness/simulator/roles/simulated_node.h"
@@ -9,7 +10,7 @@
 namespace voxcast::simulation {
 
 // The process of a rig, encoder, relay or archive: the counterpart of RoleHost.
-class RoleProcess : public Process {
+class RoleProcess : public Process, private LogStorage {
  public:
   std::optional<ClusterTime> find_cluster_time() const {
     return timebase_->find_cluster_time(node_.machine.get_local_time());
@@ -32,10 +33,12 @@ class RoleProcess : public Process {
 
   TimebaseOptions get_timebase_options() const;
   std::vector<Address> get_control_addresses() const;
+  LogReplica& get_log_replica() { return follower_.get_replica(); }
 
   template <typename RoleLogic>
   void start_role(RoleLogic& role) {
-    set_connection_handler(role);
+    set_connection_handler(
+        log_peers_.emplace(transport, role, follower_.get_replica(), node_.plan.role));
     apply_membership_ = [&role, this] {
       role.set_membership(node_.machine.get_local_time(), follower_.get_membership());
     };
@@ -50,12 +53,17 @@ class RoleProcess : public Process {
   bool can_save_files() const {
     return !node_.conditions.is_disk_stalled && !node_.conditions.is_disk_full;
   }
+  void append_batch(const CommandBatch& batch) override;
+  void drop_covered_batches(std::vector<CommandId> first_ids) override;
+  void save_batches();
   void handle_membership_change();
   void schedule_timebase_save(const Timebase& timebase);
 
   const Timebase* timebase_ = nullptr;
   std::function<void()> apply_membership_;
+  std::vector<CommandBatch> unsaved_batches_;
   MembershipFollower follower_;
+  std::optional<LogPeers> log_peers_;
 };
 
 std::unique_ptr<Process> make_rig_process(SimulatedNode& node);

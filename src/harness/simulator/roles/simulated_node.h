@@ -1,5 +1,6 @@
 #pragma once
 
+#include "control/log/log_replica.h"
 #include "control/membership_json.h"
 #include "harness/scenario/faults/fault_injector.h"
 #include "harness/scenario/quality/content_catalog.h"
@@ -18,6 +19,9 @@ struct ClusterEnvironment {
 
 std::vector<Address> get_node_addresses(const Plan& plan, const std::vector<int>& node_indices);
 
+// A signature has the real size and names its signer, but anyone could compute it.
+DocumentSigner make_simulated_signer(Role role, const NodeName& name);
+
 // One server of the plan: the state that outlives its processes.
 struct SimulatedNode {
   SimulatedNode(Kernel& kernel, Fabric& fabric, const ClusterEnvironment& environment,
@@ -28,6 +32,8 @@ struct SimulatedNode {
     return Random(plan.seed).derive_stream(endpoint.get_run_index());
   }
 
+  Duration get_wall_time() const { return std::max(0us, machine.get_time() + wall_clock_offset); }
+
   // Of a node with a core count, in all its runs.
   Duration get_cpu_time() const;
 
@@ -36,7 +42,7 @@ struct SimulatedNode {
   NodeConditions conditions;
   Duration wall_clock_offset{};  // The wall clock minus run time.
   // The two files that every node keeps for its own restart.
-  std::optional<MembershipSnapshot> saved_membership;
+  std::vector<CommandBatch> saved_batches;
   ClusterTime saved_cluster_time;
 
   std::vector<CaptureRecord> captures;  // Rigs only.
