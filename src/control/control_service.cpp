@@ -70,8 +70,10 @@ void ControlService::handle_request(HttpRequest request, HttpResponder responder
 }
 
 void ControlService::handle_timeout(TimePoint now) {
-  log_store_.handle_timeout(now);
-  timer_.handle_timeout(now);
+  do {
+    log_store_.handle_timeout(now);
+    timer_.handle_timeout(now);
+  } while (get_next_timeout() <= now);
 }
 
 TimePoint ControlService::get_next_timeout() const {

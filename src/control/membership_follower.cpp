@@ -14,7 +14,7 @@ constexpr Duration retry_interval = 250ms;
 constexpr Duration poll_timeout = control_routes::max_poll_duration + 1500ms;
 // Bounds the time for which its sources can withhold a command from a relay.
 constexpr Duration source_check_interval = 60s;
-constexpr Duration import_timeout = 10s;
+constexpr Duration transfer_timeout = 10s;
 // If every relay has restarted, both timeouts count toward the 2 s of P3.
 constexpr Duration control_timeout = 100ms, peer_timeout = 700ms;
 constexpr std::size_t max_peer_count_per_role = 3;
@@ -66,8 +66,10 @@ MembershipFollower::MembershipFollower(HttpClient& client, MembershipFollowerOpt
 }
 
 void MembershipFollower::handle_timeout(TimePoint now) {
-  replica_.handle_timeout(now);
-  timer_.handle_timeout(now);
+  do {
+    replica_.handle_timeout(now);
+    timer_.handle_timeout(now);
+  } while (get_next_timeout() <= now);
 }
 
 TimePoint MembershipFollower::get_next_timeout() const {
@@ -178,7 +180,7 @@ Task<Status> MembershipFollower::import_records(std::string store_id) {
   if (has_unsigned_records && !poller_.has_returned_commands()) co_return Status();
   if (const std::optional<LegacySnapshot>& legacy = options_.saved.legacy_snapshot) {
     const HttpCall call{control_routes::import_snapshot, format_legacy_snapshot(*legacy),
-                        import_timeout};
+                        transfer_timeout};
     const auto count = parse_fields<std::size_t>(co_await control_nodes_.call_any_node(call));
     VOXCAST_CO_RETURN_IF_ERROR(count);
     refused_count_ = *count;
@@ -279,23 +281,27 @@ Task<Status> MembershipFollower::fetch_peer_logs() {
   co_return Status();
 }
 
-// A download that outlasts the wait goes on.
 Task<Status> MembershipFollower::fetch_peer_log(NodeRecord peer) {
-  const auto poller =
-      std::make_shared<LogPoller>(replica_, peer.role, [this, peer](HttpCall call) {
-        return call_node(client_, peer, std::move(call));
-      });
-  Completion<Error> completion = timer_.sleep_for(peer_timeout);
-  const auto is_confirmed = std::make_shared<bool>();
-  tasks_.start_task(poller->synchronize_log(false, peer_timeout),
-                    [this, poller, is_confirmed, complete = completion.make_callback()](
-                        const Result<LogPollResponse>& response) {
-                      *is_confirmed = response && response->is_confirmed;
-                      timer_.start_timer(0us, complete);
-                    });
-  co_await completion;
-  if (*is_confirmed) co_return Status();
-  co_return make_error(ErrorCode::Unavailable, peer.name + " has not read the log of etcd");
+  Completion<Status> outcome;
+  timer_.start_timer(peer_timeout, outcome.make_callback());
+  tasks_.start_task(read_peer_log(std::move(peer), outcome.make_callback()));
+  co_return co_await outcome;
+}
+
+// Goes on after the wait of fetch_peer_log(), until peer or a control node has answered.
+Task<Status> MembershipFollower::read_peer_log(NodeRecord peer,
+                                               std::function<void(TimePoint, Status)> report) {
+  LogPoller poller(replica_, peer.role,
+                   [&](HttpCall call) { return call_node(client_, peer, std::move(call)); });
+  while (true) {
+    const Result<LogPollResponse> response = co_await poller.synchronize_log(false, transfer_timeout);
+    const Status status = response && response->is_confirmed
+                              ? Status()
+                              : make_error(ErrorCode::Unavailable, peer.name + " has not read etcd");
+    timer_.start_timer(0us, [=](TimePoint now, const Error&) { report(now, status); });
+    if (response || is_confirmed_) co_return Status();
+    co_await timer_.sleep_for(2 * retry_interval);
+  }
 }
 
 }  // namespace voxcast

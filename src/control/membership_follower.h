@@ -61,6 +61,7 @@ class MembershipFollower : public StateMachine {
   Task<Result<std::string>> await_command(std::string body);
   Task<Result<std::string>> serve_request(HttpRequest request);
   Task<Status> fetch_peer_log(NodeRecord peer);
+  Task<Status> read_peer_log(NodeRecord peer, std::function<void(TimePoint, Status)> report);
   Task<Status> follow_store();
   Task<Status> poll_store();
   Task<Status> import_records(std::string store_id);

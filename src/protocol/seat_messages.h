@@ -33,9 +33,8 @@ struct Seat {
 enum class EvictionCause : std::uint8_t {
   Moved,      // The same viewer plays on another relay.
   Displaced,  // Newer viewers have all seats of the ticket.
-  Revoked,
 };
-constexpr EvictionCause get_max_value(EvictionCause) { return EvictionCause::Revoked; }
+constexpr EvictionCause get_max_value(EvictionCause) { return EvictionCause::Displaced; }
 
 struct Eviction {
   SeatId id;

@@ -19,11 +19,7 @@ class StateFileWriter {
       : handle_error_(std::move(handle_error)) {}
   ~StateFileWriter() { retry_failed_writes(); }
 
-  // With uses_reserve, the file PATH.reserve holds space for writing path on a full disk. Spaces
-  // may then be appended to contents. The reserve lets them grow by 256 KiB, and by growth_size
-  // more if the disk has four times that much space.
-  void save_file(const std::filesystem::path& path, std::string contents, bool uses_reserve = false,
-                 std::size_t growth_size = 0);
+  void save_file(const std::filesystem::path& path, std::string contents);
   void retry_failed_writes();
   // Runs job on the writing thread, once each earlier save_file() has been attempted.
   void run_after_writes(std::function<void()> job) { worker_.post_job(std::move(job)); }
@@ -31,8 +27,6 @@ class StateFileWriter {
  private:
   struct PendingFile {
     std::string contents;
-    bool uses_reserve = false;
-    std::size_t growth_size = 0;
     bool has_failed = false;
   };
 

@@ -1,233 +1,231 @@
 #include "control/control_service.h"
 
-#include <gtest/gtest.h>
-
-#include "cluster/virtual_services.h"
-#include "control/control_routes.h"
-#include "control/membership_follower.h"
+#include "control/control_fixture.h"
 #include "control/remote_store.h"
 #include "control/transaction_codec.h"
-#include "support/expected_failure.h"
 
 namespace voxcast::testing_services {
 namespace {
 
-const NodeRecord configured_relay{.name = "relay-1", .address = {"relay", 1}};
-const NodeRecord added_relay{.name = "relay-2", .address = {"relay", 2}};
-const NodeRecord encoder{.name = "encoder", .role = Role::Encoder, .address = {"encoder", 1}};
-const MembershipFollowerCallbacks callbacks{.handle_change = [] {},
-                                            .get_cluster_time = [] { return ClusterTime(100s); }};
+using Names = std::vector<std::string>;
 
-// Returns the record that the store holds after the first change of a stage.
-StageRecord make_changed_stage(StageName name, StageState initial_state, StageState state,
-                               Duration change_time) {
-  StageRecord stage{std::move(name), state, ClusterTime(change_time)};
-  stage.state_changes = {{ClusterTime(), initial_state}, {ClusterTime(change_time), state}};
-  stage.state_command_version = 1;
-  return stage;
+Names list_node_names(const Membership& membership) {
+  Names names;
+  for (const NodeRecord& node : membership.nodes) names.push_back(node.name);
+  return names;
 }
 
-class ControlServiceTest : public testing::Test {
- protected:
-  ControlServiceTest() {
-    servers["control"] = [this](TimePoint, HttpRequest request, HttpResponder responder) {
-      service.handle_request(std::move(request), std::move(responder));
-    };
-    clock.machines = {&service, &follower};
-    clock.advance_by(1s);
-  }
-
-  int request_status(Role role, const NodeName& name, const std::string& target,
-                     const std::string& body) {
-    VirtualHttpClient client(clock, servers, role, name);
-    return clock
-        .wait_for_callback<Result<HttpResponse>>([&](auto callback) {
-          client.send_request({"control"}, Role::Control, {.target = target, .body = body}, 5s,
-                              callback);
-        })
-        ->status;
-  }
-
-  int put_stage(Role role, const StageRecord& stage) {
-    return request_status(role, "name", control_routes::put_stage, format_membership_json(stage));
-  }
-
-  // Returns the view that an encoder has one second after it starts from cached_snapshot.
-  Membership run_encoder(const MembershipSnapshot& cached_snapshot) {
-    MembershipFollower encoder_follower(encoder_client, {{"control"}}, encoder, {cached_snapshot},
-                                        callbacks);
-    clock.advance_by(1s);
-    return encoder_follower.get_membership();
-  }
-
-  VirtualClock clock;
-  MemoryStore store{clock};
-  VirtualHttpClient::Servers servers;
-  ControlService service{store, {.store_id = "id", .membership = {{configured_relay}, {{"main"}}}}};
-  VirtualHttpClient relay_client{clock, servers, Role::Relay, added_relay.name};
-  VirtualHttpClient encoder_client{clock, servers, Role::Encoder, encoder.name};
-  MembershipFollower follower{relay_client, {{"control"}}, added_relay, {}, callbacks};
-};
+class ControlServiceTest : public ControlFixture {};
 
 TEST_F(ControlServiceTest, ANodeRegistersAndFollowsChanges) {
-  EXPECT_TRUE(follower.get_snapshot().membership.nodes ==
-              (std::vector{configured_relay, added_relay}));
-  const StageRecord held = make_changed_stage("main", StageState::Live, StageState::Hold, 5s);
-  ASSERT_EQ(put_stage(Role::Operator, held), 200);
-  clock.advance_by(300ms);
-  EXPECT_TRUE(follower.get_membership().stages == std::vector{held});
-  EXPECT_EQ(put_stage(Role::Operator, {"main", StageState::Live, ClusterTime(4s)}), 409);
+  const MembershipFollower& relay = start_node(Role::Relay, "relay");
+  EXPECT_EQ(list_node_names(get_stored()), (Names{"configured", "relay"}));
+  ASSERT_EQ(send_request(control_routes::remove_node, "configured")->status, 200);
+  clock.advance_by(20ms);
+  EXPECT_EQ(list_node_names(relay.get_membership()), Names{"relay"});
+  EXPECT_EQ(send_request(control_routes::remove_node, "configured")->status, 404);
 }
 
-TEST_F(ControlServiceTest, RefusesAStateChangeThatIsBasedOnAReplacedRecord) {
-  const auto go_live = [&](Duration expected_change_time) {
-    const StageStateRequest request{{"main", StageState::Live, ClusterTime(9s)},
-                                    ClusterTime(expected_change_time)};
-    return request_status(Role::Operator, "name", control_routes::put_stage,
-                          format_membership_json(request));
-  };
-  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Hold, ClusterTime(5s), 25}), 200);
-  EXPECT_EQ(go_live(0s), 409);
-  EXPECT_EQ(go_live(5s), 200);
-  EXPECT_EQ(run_encoder({}).stages.at(0).frame_rate_hz, 25);
-}
-
-TEST_F(ControlServiceTest, AChangeOfSettingsKeepsTheStateAndOutlivesTheStore) {
-  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Hold, ClusterTime(5s)}), 200);
-  const StageRecord settings{"main", StageState::Live, ClusterTime(9s), 25};
-  ASSERT_EQ(request_status(Role::Operator, "name", control_routes::put_stage_settings,
-                           format_membership_json(settings)),
-            200);
-  const StageRecord stage = run_encoder({}).stages.at(0);
-  EXPECT_EQ(stage.state, StageState::Hold);
-  EXPECT_EQ(stage.state_change_time, ClusterTime(5s));
-
-  store.entries.clear();
-  clock.advance_by(5s);
-  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Ended, ClusterTime(20s)}), 200);
-  run_encoder(follower.get_snapshot());
-  EXPECT_EQ(run_encoder({}).stages.at(0).frame_rate_hz, 25);
-}
-
-TEST_F(ControlServiceTest, RecordsTheBreakBetweenTwoShows) {
-  ClusterTime time;
-  for (const StageState state : {StageState::Ended, StageState::Rehearsal, StageState::Live,
-                                 StageState::Hold, StageState::Live})
-    ASSERT_EQ(put_stage(Role::Operator, {"main", state, time += 1s}), 200);
-  EXPECT_EQ(run_encoder({}).stages.at(0).show, (ShowBoundary{ClusterTime(2s), ClusterTime(3s)}));
-}
-
-TEST_F(ControlServiceTest, ARevocationOutlivesTheStoreAndAnEncoderRestoresIt) {
+TEST_F(ControlServiceTest, RefusesInvalidRevocations) {
   const std::string target = control_routes::revoke_tickets;
-  EXPECT_EQ(request_status(Role::Rig, "name", target, R"(["c"])"), 403);
-  for (const char* body : {"[]", R"([""])", "[1]", "c"})
-    EXPECT_EQ(request_status(Role::Operator, "name", target, body), 400) << body;
-  ASSERT_EQ(request_status(Role::Operator, "name", target, R"(["b", "a", "b"])"), 200);
-  clock.advance_by(1s);
-  store.entries.clear();
-  clock.advance_by(5s);
-  const std::vector<std::string> expected = {"a", "b"};
-  EXPECT_EQ(follower.get_membership().revoked_tickets, expected);
-  EXPECT_TRUE(run_encoder({}).revoked_tickets.empty());
-  run_encoder(follower.get_snapshot());
-  EXPECT_EQ(run_encoder({}).revoked_tickets, expected);
+  EXPECT_EQ(send_node_request(Role::Rig, "rig", target, serialize_fields(make_revocations(1))), 403);
+  for (const std::vector<Revocation>& revocations :
+       {{}, {{""}}, make_revocations(1, "\xff"), make_revocations(101)})
+    EXPECT_EQ(send_request(target, serialize_fields(revocations))->status, 400);
+  EXPECT_EQ(send_request(target, "c")->status, 400);
 }
 
 TEST_F(ControlServiceTest, AnOutageKeepsTheLastViewAndAnEmptyStoreIsRefilled) {
-  const Membership expected = follower.get_membership();
-  store.is_available = false;
-  clock.advance_by(5s);
-  EXPECT_FALSE(follower.is_connected());
-  EXPECT_TRUE(follower.get_membership() == expected);
+  const MembershipFollower& relay = start_node(Role::Relay, "relay");
+  const Membership expected = relay.get_membership();
+  stores.back().is_available = false;
+  clock.advance_by(1s);
+  EXPECT_FALSE(relay.is_connected());
+  EXPECT_TRUE(relay.get_membership() == expected);
 
-  store.entries.clear();
-  store.is_available = true;
-  clock.advance_by(5s);
-  EXPECT_TRUE(follower.is_connected());
-  EXPECT_TRUE(follower.get_snapshot().membership == expected);
+  rebuild_store();
+  EXPECT_TRUE(relay.is_connected());
+  EXPECT_TRUE(get_stored() == expected);
 }
 
 TEST_F(ControlServiceTest, SimultaneousPollsShareOneReadOfTheStore) {
   constexpr int poll_count = 200;
   int answer_count = 0;
-  store.read_entry_count = 0;
+  stores.back().read_entry_count = 0;
   for (int index = 0; index < poll_count; ++index) {
-    service.handle_request(
-        {.target = control_routes::poll_membership, .peer_role = Role::Relay},
+    services.back().handle_request(
+        {.target = control_routes::poll_log,
+         .body = serialize_fields(LogPoll{.summary = CommandLog::Summary()}),
+         .peer_role = Role::Relay},
         [&](const HttpResponse& response) { answer_count += response.status == 200; });
   }
   clock.advance_by(50ms);
   EXPECT_EQ(answer_count, poll_count);
-  EXPECT_LE(store.read_entry_count, 4U);  // Two keys each for the periodic and the shared read.
+  // Two keys each for the periodic and the shared read.
+  EXPECT_LE(stores.back().read_entry_count, 4U);
 }
 
-TEST_F(ControlServiceTest, AStageNeverStepsBackAndAnEncoderRestoresIt) {
-  StageRecord added = make_changed_stage("added", StageState::Ended, StageState::Live, 4s);
-  added.settings_change_time = ClusterTime(4s);
-  added.settings_command_version = 2;
-  added.show = {ClusterTime(4s), ClusterTime(4s)};
-  const std::vector<StageRecord> stages = {
-      added, make_changed_stage("main", StageState::Live, StageState::Hold, 5s)};
-  for (const StageRecord& stage : stages) ASSERT_EQ(put_stage(Role::Operator, stage), 200);
-  clock.advance_by(1s);
-  store.entries.clear();
-  clock.advance_by(5s);
-  EXPECT_TRUE(follower.get_membership().stages == stages);
-  EXPECT_TRUE(run_encoder({}).stages == std::vector<StageRecord>{{"main"}});
-
-  run_encoder(follower.get_snapshot());
-  EXPECT_TRUE(run_encoder({}).stages == stages);
+TEST_F(ControlServiceTest, ARelayRestoresRevocationsSettingsAndRemovals) {
+  start_node(Role::Relay, "relay");
+  revoke_tickets({"refunded"});
+  ASSERT_EQ(send_request(control_routes::remove_node, "configured")->status, 200);
+  store_batches(sign_run(1, {make_settings_command(get_stored_log(), {"side"}, min_command_time)}));
+  const Membership expected = get_stored();
+  ASSERT_EQ(expected.stages.size(), 2U);
+  rebuild_store();
+  EXPECT_TRUE(get_stored() == expected);
+  EXPECT_EQ(list_revoked_tickets(get_stored_log()), Names{"refunded"});
 }
 
-TEST_F(ControlServiceTest, AnOldViewRestoresNoRemovedOrUnappliedStage) {
-  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Live, ClusterTime(5s)}), 200);
-  clock.advance_by(1s);
-  MembershipSnapshot old_snapshot = follower.get_snapshot();
-  old_snapshot.membership.stages.push_back({"only configured"});
-  ASSERT_EQ(request_status(Role::Operator, "", control_routes::remove_stage, "main"), 200);
-  EXPECT_TRUE(run_encoder(old_snapshot).stages.empty());
-  EXPECT_EQ(request_status(Role::Operator, "", control_routes::remove_stage, "main"), 404);
-
-  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Rehearsal, ClusterTime(1us)}), 200);
-  EXPECT_EQ(run_encoder(old_snapshot).stages.at(0).state, StageState::Rehearsal);
-  EXPECT_EQ(follower.get_membership().stages.size(), 1U);
+TEST_F(ControlServiceTest, OneNodeRestoresALongRevocationListAndOnlyOneIsAskedForIt) {
+  const NodeDisk disk{sign_run(1, make_revocation_commands(make_revocations(20'000, std::string(30, 'x'))))};
+  std::size_t uploaded_size = 0;
+  const HttpHandler serve_request = servers["control"];
+  servers["control"] = [&](TimePoint now, const HttpRequest& request, const HttpResponder& respond) {
+    uploaded_size += request.body.size();
+    serve_request(now, request, respond);
+  };
+  for (int index = 0; index < 10; ++index)
+    start_node(Role::Relay, "relay-" + std::to_string(index), disk, 0s);
+  clock.advance_by(500ms);
+  EXPECT_EQ(get_stored_log().get_revocations().count_revocations(), 20'000U);
+  EXPECT_LT(uploaded_size, 3 * serialize_fields(disk.batches).size());
+  const MembershipFollower& new_relay = start_node(Role::Relay, "new", {}, 200ms);
+  EXPECT_EQ(new_relay.get_log().get_revocations().count_revocations(), 20'000U);
 }
 
-TEST_F(ControlServiceTest, AnEncoderWithADamagedCacheChangesNoStage) {
-  const std::vector<StageRecord> stages = {
-      make_changed_stage("main", StageState::Live, StageState::Hold, 5s)};
-  ASSERT_EQ(put_stage(Role::Operator, stages[0]), 200);
-  clock.advance_by(1s);
-  for (const auto& [store_id, change_time] : {std::pair("id", 50s), {"id", 28h}, {"other", 28h}}) {
-    MembershipSnapshot damaged = follower.get_snapshot();
-    damaged.store_id = store_id;
-    damaged.membership.stages[0] = {"main", StageState::Live, ClusterTime(change_time)};
-    EXPECT_TRUE(run_encoder(damaged).stages == stages);
-    EXPECT_TRUE(follower.get_membership().stages == stages);
+TEST_F(ControlServiceTest, ARunningNodeNeverDropsARegisteredPeer) {
+  const MembershipFollower& encoder = start_node(Role::Encoder, "encoder");
+  const MembershipFollower& rig = start_node(Role::Rig, "rig");
+  handle_change = [&] {
+    EXPECT_EQ(encoder.get_membership().nodes.size(), 3U);
+    EXPECT_EQ(rig.get_membership().nodes.size(), 3U);
+  };
+  rebuild_store();
+  EXPECT_EQ(get_stored().nodes.size(), 3U);
+}
+
+TEST_F(ControlServiceTest, AnOldCopyDoesNotUndoALaterRemoval) {
+  const NodeDisk backup = take_backup(Role::Relay, "relay");
+  rebuild_store();
+  ASSERT_EQ(send_request(control_routes::remove_node, "configured")->status, 200);
+  EXPECT_EQ(list_node_names(start_node(Role::Relay, "relay", backup).get_membership()),
+            Names{"relay"});
+  EXPECT_EQ(list_node_names(get_stored()), Names{"relay"});
+}
+
+TEST_F(ControlServiceTest, TheConfigurationOfARebuiltStoreOutranksAnEarlierConfiguration) {
+  start_node(Role::Relay, "relay");
+  configuration.stages[0].frame_rate_hz = 25;
+  rebuild_store();
+  EXPECT_EQ(followers.back().get_membership().stages.at(0).frame_rate_hz, 25);
+}
+
+TEST_F(ControlServiceTest, AnAlteredCopyIsRefusedWithoutEndlessRetries) {
+  NodeDisk disk{sign_run(1, {make_revocation("refunded")})};
+  disk.batches[0].commands[0] = make_revocation("paid");
+  EXPECT_TRUE(start_node(Role::Relay, "relay", disk).is_connected());
+  EXPECT_TRUE(list_revoked_tickets(get_stored_log()).empty());
+  request_count = 0;
+  clock.advance_by(10s);
+  EXPECT_LE(request_count, 6);
+}
+
+// As after the expiry of the signer's certificate, or the replacement of the CA.
+TEST_F(ControlServiceTest, ABackupWhoseSignatureIsNoLongerValidIsRestoredAndSignedAgain) {
+  NodeDisk backup{sign_run(1, {make_revocation("refunded")})};
+  backup.batches[0].signature = "old";
+  start_node(Role::Archive, "archive", backup);
+  clock.advance_by(11s);
+  CommandLog log = make_test_log();
+  copy_missing_commands(get_stored_log(), log);
+  EXPECT_EQ(list_revoked_tickets(log), Names{"refunded"});
+}
+
+TEST_F(ControlServiceTest, ARelayWritesAnOperatorsRevocationToTheStoreAfterARestart) {
+  MembershipFollower& relay = start_node(Role::Relay, "relay");
+  ASSERT_TRUE(relay.get_replica().merge_batch(
+      sign_run(1, {make_revocation("refunded")}, Role::Operator)[0]));
+  start_node(Role::Relay, "relay", stop_last_node());
+  EXPECT_EQ(list_revoked_tickets(get_stored_log()), Names{"refunded"});
+}
+
+TEST_F(ControlServiceTest, AnEncodersOrArchiveNodesKeyCannotRevokeATicket) {
+  for (const Role role : {Role::Encoder, Role::Archive}) {
+    const NodeName name(get_role_name(role));
+    start_node(role, name);
+    EXPECT_EQ(send_node_request(role, name, control_routes::finish_import, "another id"), 409);
+    send_node_request(role, name, control_routes::poll_log,
+                      serialize_fields(LogPoll{.batches = sign_run(1, {make_revocation("a")}, role)}));
+    send_node_request(role, name, control_routes::import_snapshot,
+                      format_legacy_snapshot({.revoked_tickets = {"b"}}));
+    send_node_request(role, name, control_routes::revoke_tickets,
+                      serialize_fields(make_revocations(1)));
+  }
+  EXPECT_TRUE(list_revoked_tickets(get_stored_log()).empty());
+}
+
+TEST_F(ControlServiceTest, ABackupOnAMachineWithAnotherNameRestoresNoLostMachine) {
+  revoke_tickets({"refunded"});
+  ASSERT_EQ(send_request(control_routes::remove_node, "configured")->status, 200);
+  store_batches(sign_run(1, {make_settings_command(get_stored_log(), {"side"}, min_command_time)}));
+  NodeDisk backup = take_backup(Role::Archive, "lost");
+  rebuild_store();
+  // The second start reads what the first has saved.
+  for (int start_count = 0; start_count < 2; ++start_count, backup = stop_last_node()) {
+    const MembershipFollower& archive = start_node(Role::Archive, "new", backup);
+    for (const Membership& membership : {archive.get_membership(), get_stored()}) {
+      EXPECT_EQ(list_node_names(membership), Names{"new"});
+      EXPECT_EQ(membership.stages.size(), 2U);
+    }
+    EXPECT_EQ(list_revoked_tickets(get_stored_log()), Names{"refunded"});
   }
 }
 
-TEST_F(ControlServiceTest, RefusesToRestoreAStageThatNoLaterChangeCouldReplace) {
-  const StageRecord stage{"main", StageState::Live, ClusterTime::max()};
-  EXPECT_EQ(request_status(Role::Encoder, encoder.name, control_routes::restore_stage,
-                           format_membership_json(stage)),
-            400);
+TEST_F(ControlServiceTest, AnExpiryOutlastsARebuild) {
+  TaskGroup tasks;
+  tasks.start_task(services.back().remove_expired_node("configured"));
+  start_node(Role::Relay, "relay");
+  rebuild_store();
+  EXPECT_EQ(list_node_names(get_stored()), Names{"relay"});
 }
 
-TEST(MembershipJson, ParsesAStageThatWasStoredWithoutIsRemoved) {
-  const auto stage = parse_membership_json<StageRecord>(
-      R"({"name":"main","state":"hold","state_change_time":7,"frame_rate_hz":25,
-          "volume_m":[5,4,3],"voxel_size_m":0.005,"base_layer_cap_mbps":2})");
-  ASSERT_TRUE(stage);
-  EXPECT_TRUE(*stage ==
-              (StageRecord{"main", StageState::Hold, ClusterTime(7us), 25, {5, 4, 3}, 0.005, 2}));
+TEST_F(ControlServiceTest, ACheckpointDropsExpiredRevocationsFromTheStoreAndTheNodesDisks) {
+  start_node(Role::Relay, "relay");
+  std::vector<Revocation> revocations = make_revocations(10'000, std::string(30, 'x'));
+  for (Revocation& revocation : revocations) revocation.expiry_time = get_wall_time() + 5min;
+  store_batches(sign_run(1, make_revocation_commands(revocations)));
+  revoke_tickets({"permanent"});
+  clock.advance_by(4min);
+  EXPECT_EQ(list_revoked_tickets(followers.back().get_log()).size(), 10'001U);
+  clock.advance_by(7min);
+  EXPECT_EQ(list_revoked_tickets(followers.back().get_log()), Names{"permanent"});
+  EXPECT_LT(serialize_fields(stop_last_node().batches).size(), 10'000U);
+  std::size_t stored_size = 0;
+  for (const auto& [key, entry] : stores.back().entries) stored_size += entry.value.size();
+  EXPECT_LT(stored_size, 10'000U);
+}
+
+TEST_F(ControlServiceTest, OneControlNodesClockExpiresNoRevocation) {
+  for (const char* name : {"control-1", "control-2", "control-3"})
+    configuration.nodes.push_back({.name = name, .role = Role::Control});
+  rebuild_store();
+  std::vector<Revocation> revocations = make_revocations(10'000, std::string(30, 'x'));
+  for (Revocation& revocation : revocations) revocation.expiry_time = get_wall_time() + 24h;
+  store_batches(sign_run(1, make_revocation_commands(revocations)));
+  start_control_node("control-2", 48h);
+  clock.advance_by(30s);
+  EXPECT_EQ(list_revoked_tickets(get_stored_log()).size(), 10'000U);
+  start_control_node("control-3", 48h);
+  clock.advance_by(30s);
+  EXPECT_TRUE(list_revoked_tickets(get_stored_log()).empty());
 }
 
 TEST_F(ControlServiceTest, RefusesTransactionsAtOnceDuringAnOutage) {
-  store.is_available = false;
+  stores.back().is_available = false;
   clock.advance_by(1s);
   int status = 0;
-  service.handle_request({.target = control_routes::archive_transaction,
+  services.back().handle_request({.target = control_routes::archive_transaction,
                           .body = serialize_transaction({}),
                           .peer_role = Role::Archive},
                          [&](const HttpResponse& response) { status = response.status; });
@@ -239,7 +237,7 @@ TEST_F(ControlServiceTest, ARemoteStoreSendsMoreAfterEachSuccessAndFailsItsQueue
   servers["slow"] = [&](TimePoint, const HttpRequest&, HttpResponder responder) {
     responders.push_back(std::move(responder));
   };
-  RemoteStore remote_store(relay_client, {{"slow"}});
+  RemoteStore remote_store(operator_client, {{"slow"}});
   int failure_count = 0;
   for (int index = 0; index < 10; ++index) {
     remote_store.execute_transaction(
@@ -255,46 +253,29 @@ TEST_F(ControlServiceTest, ARemoteStoreSendsMoreAfterEachSuccessAndFailsItsQueue
   EXPECT_EQ(failure_count, 9);
 }
 
-TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
-  const std::string record = format_membership_json(added_relay);
-  EXPECT_EQ(request_status(Role::Relay, "relay-2", control_routes::register_node, record), 200);
-  EXPECT_EQ(request_status(Role::Relay, "relay-1", control_routes::register_node, record), 403);
-  EXPECT_EQ(request_status(Role::Rig, "relay-2", control_routes::register_node, record), 403);
-  EXPECT_EQ(request_status(Role::Relay, "relay-2", control_routes::remove_node, "relay-1"), 403);
-  EXPECT_EQ(request_status(Role::Viewer, "", control_routes::poll_membership, ""), 403);
-  EXPECT_EQ(put_stage(Role::Encoder, {"other"}), 403);
-  const std::string stage = format_membership_json(StageRecord{"other"});
-  ASSERT_EQ(request_status(Role::Archive, "control", control_routes::finish_restore, "id"), 200);
-  for (const Role role : {Role::Rig, Role::Relay, Role::Archive})
-    EXPECT_EQ(request_status(role, "control", control_routes::restore_stage, stage), 403);
-}
-
-TEST_F(ControlServiceTest, AnEncodersKeyChangesNothingBeforeThatEncoderHasReachedTheStore) {
-  ASSERT_EQ(put_stage(Role::Operator, {"main", StageState::Hold, ClusterTime(5s)}), 200);
-  clock.advance_by(1s);
-  ASSERT_EQ(service.get_membership().stages.at(0).state, StageState::Hold);
-  request_status(Role::Encoder, encoder.name, control_routes::restore_stage,
-                 format_membership_json(StageRecord{"main", StageState::Live, ClusterTime(6s)}));
-  request_status(Role::Encoder, encoder.name, control_routes::revoke_tickets, R"(["paid"])");
-  clock.advance_by(1s);
-  const Membership& stored = service.get_membership();
-  ASSERT_EQ(stored.stages.size(), 1U);
-  VOXCAST_EXPECT_FAILURE("S6", [&] { EXPECT_EQ(stored.stages[0].state, StageState::Hold); });
-  VOXCAST_EXPECT_FAILURE("S6", [&] { EXPECT_TRUE(stored.revoked_tickets.empty()); });
-}
-
 TEST_F(ControlServiceTest, OnlyArchiveNodesReachTheManifestAndNothingElse) {
   const auto execute = [&](Role role, const Transaction& transaction) {
-    return request_status(role, "control", control_routes::archive_transaction,
+    return send_node_request(role, "control", control_routes::archive_transaction,
                           serialize_transaction(transaction));
   };
   const std::string key = std::string(control_routes::archive_key_prefix) + "key";
   EXPECT_EQ(execute(Role::Archive, {.puts = {{key, "\xff\xfe"}}}), 200);
-  EXPECT_EQ(store.entries.at(key).value, "\xff\xfe");
+  EXPECT_EQ(stores.back().entries.at(key).value, "\xff\xfe");
   EXPECT_EQ(execute(Role::Relay, {.reads = {{key}}}), 403);
   EXPECT_EQ(execute(Role::Archive, {.puts = {{"/voxcast/membership/version"}}}), 403);
   EXPECT_EQ(execute(Role::Archive, {.deletes = {{key, "/voxcast/z"}}}), 403);
   EXPECT_EQ(execute(Role::Archive, {.reads = {{key, std::string(1, '\0')}}}), 403);
+}
+
+TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
+  const std::string record = format_membership_json(NodeRecord{"relay-2", Role::Relay, "", {"a", 1}});
+  EXPECT_EQ(send_node_request(Role::Relay, "relay-2", control_routes::register_node, record), 200);
+  EXPECT_EQ(send_node_request(Role::Relay, "relay-1", control_routes::register_node, record), 403);
+  EXPECT_EQ(send_node_request(Role::Rig, "relay-2", control_routes::register_node, record), 403);
+  EXPECT_EQ(send_node_request(Role::Relay, "relay-2", control_routes::remove_node, "relay-2"), 403);
+  for (const char* target : {control_routes::get_membership, control_routes::poll_log})
+    EXPECT_EQ(send_node_request(Role::Viewer, "viewer", target, ""), 403);
+  EXPECT_EQ(send_node_request(Role::Relay, "relay-2", control_routes::finish_import, "id"), 403);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/signed_snapshot.h"
 #include "control/signed_stage_state.h"
 #include "security/node_signature.h"
 
@@ -11,12 +10,6 @@ inline std::string compute_test_signature(std::string_view text) {
   std::string signature = std::to_string(std::hash<std::string_view>()(text));
   signature.resize(max_state_signature_size, '-');
   return signature;
-}
-
-inline SnapshotSigner make_test_signer() {
-  return {compute_test_signature, [](std::string_view text, std::string_view signature) {
-            return signature == compute_test_signature(text);
-          }};
 }
 
 // A signature is compute_test_signature(), followed by the signer's role and name.

@@ -66,8 +66,11 @@ void LogPeers::handle_closed(TimePoint now, ConnectionId connection, const Error
 
 void LogPeers::handle_timeout(TimePoint now) {
   last_time_ = now;
-  if (now >= update_time_) update_links(now);
-  handler_.handle_timeout(now);
+  // Each can give the other work that is due at once.
+  do {
+    if (now >= update_time_) update_links(now);
+    if (now >= handler_.get_next_timeout()) handler_.handle_timeout(now);
+  } while (now >= update_time_);
 }
 
 TimePoint LogPeers::get_next_timeout() const {

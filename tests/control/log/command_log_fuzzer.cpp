@@ -1,6 +1,7 @@
 #include <cstdlib>
 
-#include "control/log/command_log.h"
+#include "control/log/checkpoints.h"
+#include "control/membership_view.h"
 #include "control/log/stage_commands.h"
 
 // Every signature passes, so that the input reaches the checkpoints and the heads.
@@ -15,7 +16,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (const CommandBatch& batch : *batches) std::ignore = log.merge_batch(batch);
   if (!log.list_missing_batches(log.get_summary()).empty()) std::abort();
   std::ignore = log.list_missing_batches({});
-  std::ignore = log.make_checkpoint(1s);
+  std::ignore = plan_record_checkpoint(log);
+  std::ignore = plan_revocation_checkpoint(log, 1s);
+  std::ignore = make_membership_snapshot(log, MembershipView(log, {}).get_membership());
   for (const auto& [key, heads] : log.get_all_heads())
     compute_off_air_time(heads, find_command_in_force(heads)->id);
   return 0;

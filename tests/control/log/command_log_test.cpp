@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "control/log/record_commands.h"
 #include "control/log/test_log.h"
 
 namespace voxcast {
@@ -10,12 +11,16 @@ using testing::SizeIs;
 
 struct CommandLogTest : testing::Test {
   bool is_revoked(const CommandLog& replica, const std::string& ticket_id) const {
-    return !replica.get_heads({CommandKind::Revocation, ticket_id}).empty();
+    return replica.get_revocations().contains_ticket(ticket_id);
   }
 
   void append_checkpoint(Duration wall_time) {
-    CommandAuthor checkpoint_author = make_test_author(next_run++);
-    append_command(checkpoint_author, log, make_checkpoint_command(log, wall_time));
+    append_checkpoints(log, std::exchange(next_run, next_run + 2), wall_time);
+  }
+
+  CommandId append_stage_command(std::vector<CommandId> parents, Duration wall_time) {
+    CommandAuthor stage_author = make_test_author(next_run++);
+    return append_command(stage_author, log, {test_stage_key, std::move(parents), wall_time});
   }
 
   CommandLog log = make_test_log();
@@ -43,12 +48,12 @@ TEST_F(CommandLogTest, ARelayCanNeitherSignNorAlterNorOmitACommand) {
             ErrorCode::PermissionDenied);
   const CommandBatch batch = *author.sign_commands({make_revocation("a"), make_revocation("b")});
   CommandBatch altered = batch, without_first = batch, without_last = batch;
-  altered.commands[0].key.subject = "x";
+  altered.commands[0] = make_revocation("x");
   without_first.commands.erase(without_first.commands.begin());
   without_last.commands.pop_back();
   for (const CommandBatch& forged : {altered, without_first, without_last})
     EXPECT_EQ(log.merge_batch(forged).error().code, ErrorCode::PermissionDenied);
-  EXPECT_THAT(log.get_all_heads(), IsEmpty());
+  EXPECT_EQ(log.get_revocations().count_revocations(), 0U);
   EXPECT_EQ(*log.merge_batch(batch), 2U);
 }
 
@@ -58,10 +63,69 @@ TEST_F(CommandLogTest, RefusesABatchAfterAGap) {
             ErrorCode::Conflict);
 }
 
-TEST_F(CommandLogTest, RefusesACheckpointThatSharesItsRun) {
+TEST_F(CommandLogTest, RefusesACheckpointThatCoversItsOwnRun) {
   append_command(author, log, make_revocation("a"));
-  EXPECT_EQ(log.merge_batch(*author.sign_commands({make_checkpoint_command(log, 0s)})).error().code,
-            ErrorCode::InvalidInput);
+  const CommandBatch batch = *author.sign_commands(plan_revocation_checkpoint(log, 0s).commands);
+  EXPECT_EQ(log.merge_batch(batch).error().code, ErrorCode::InvalidInput);
+}
+
+TEST_F(CommandLogTest, RefusesEveryTicketWhoseRevocationMayHaveBeenDropped) {
+  append_command(author, log, make_revocation("dropped", 100h + revocation_retention));
+  append_checkpoint(1000h);
+  const RevocationSet& revocations = log.get_revocations();
+  EXPECT_FALSE(revocations.contains_ticket("dropped"));
+  EXPECT_TRUE(revocations.refuses_ticket("dropped", 100h));
+  EXPECT_FALSE(revocations.refuses_ticket("other", 100h + 1s));
+}
+
+TEST_F(CommandLogTest, ACheckpointKeepsTheLatestStageCommandsWithTheirSignatures) {
+  // The first one seems to be the latest, and so outlasts its child.
+  CommandId id = append_stage_command({}, 1000h);
+  for (std::size_t index = 0; index < retained_stage_command_count + 10; ++index)
+    id = append_stage_command({id}, index * 1s);
+  append_checkpoint(0s);
+  copy_missing_commands(log, peer);
+  for (const CommandLog* replica : {&log, &peer}) {
+    ASSERT_THAT(replica->get_heads(test_stage_key), SizeIs(1));
+    EXPECT_EQ(replica->get_heads(test_stage_key)[0].id, id);
+    EXPECT_EQ(replica->list_stage_batches("main").size(), retained_stage_command_count);
+    for (const CommandBatch& batch : replica->list_stage_batches("main"))
+      ASSERT_TRUE(make_test_log().merge_batch(batch));
+  }
+  EXPECT_EQ(peer.get_digest(), log.get_digest());
+}
+
+// As after the expiry of the signer's certificate, or the replacement of the CA.
+TEST_F(CommandLogTest, ACheckpointReplacesTheRunsWhoseSignaturesAreNoLongerValid) {
+  const CommandId first_id{7, 1};
+  const std::vector<CommandBatch> batches = {
+      {first_id, {{.key = test_stage_key}}, "old"},
+      {{8, 1}, {{.key = test_stage_key, .parents = {first_id}}}, "old"},
+      {{9, 1}, {make_node_command(log, {.name = "relay"}, 1s)}, "old"},
+      {{10, 1}, {make_revocation("a")}, "old"}};
+  EXPECT_THAT(merge_trusted_batches(log, batches), IsEmpty());
+  EXPECT_TRUE(plan_record_checkpoint(log).is_due);
+  EXPECT_TRUE(plan_revocation_checkpoint(log, 0s).is_due);
+  append_checkpoint(0s);
+  EXPECT_FALSE(plan_record_checkpoint(log).is_due);
+  copy_missing_commands(log, peer);
+  EXPECT_EQ(peer.get_all_heads(), log.get_all_heads());
+  EXPECT_THAT(peer.get_heads(test_stage_key), SizeIs(1));
+  EXPECT_THAT(peer.list_stage_batches("main"), SizeIs(2));
+  EXPECT_TRUE(is_revoked(peer, "a"));
+}
+
+TEST_F(CommandLogTest, ACheckpointDropsTheTombstoneOfAnExpiredNodeButNotOfARemovedOne) {
+  for (const char* name : {"expired", "removed"})
+    append_command(author, log, make_node_command(log, {.name = name}, 1s));
+  copy_missing_commands(log, peer);
+  append_command(author, log, make_node_expiry_command(log, "expired", 2s));
+  append_command(author, log, make_removal_command(log, {CommandKind::Node, "removed"}, 2s));
+  append_checkpoint(0s);
+  copy_missing_commands(log, peer);
+  ASSERT_THAT(peer.get_all_heads(), SizeIs(1));
+  EXPECT_EQ(peer.get_all_heads().begin()->first.subject, "removed");
+  EXPECT_FALSE(find_node_record(peer, "removed"));
 }
 
 TEST_F(CommandLogTest, ACheckpointDropsOnlyRevocationsWithAPassedExpiryTime) {
@@ -76,7 +140,7 @@ TEST_F(CommandLogTest, ACheckpointDropsOnlyRevocationsWithAPassedExpiryTime) {
   copy_missing_commands(old_disk, peer);
   EXPECT_FALSE(is_revoked(peer, "expired"));
   for (const char* id : {"valid", "unknown", "reissued"}) EXPECT_TRUE(is_revoked(peer, id)) << id;
-  EXPECT_EQ(peer.get_expiry_horizon(), 10s);
+  EXPECT_EQ(peer.get_revocations().get_expiry_horizon(), 10s);
 }
 
 TEST_F(CommandLogTest, ARevocationThatExpiresEarlierSupersedesNoOther) {
@@ -104,16 +168,23 @@ TEST_F(CommandLogTest, AParentOfAnotherKeyIsNotSupersededInAnyOrderOfArrival) {
 }
 
 TEST_F(CommandLogTest, CheckpointsBoundTheLogAndTheirOwnTraffic) {
-  constexpr int command_count = 8000, valid_count = 1500;
-  std::size_t checkpoint_entry_count = 0;
+  constexpr int command_count = 30'000, valid_count = 3000;
+  std::size_t command_size = 0, checkpoint_size = 0;
   for (int index = 0; index < command_count; ++index) {
-    append_command(author, log, make_revocation(std::to_string(index), (index + valid_count) * 1s));
-    if (index % 100 != 0 || !log.needs_checkpoint(index * 1s)) continue;
-    checkpoint_entry_count += log.make_checkpoint(index * 1s).retained_entries.size();
-    append_checkpoint(index * 1s);
+    const Command command = make_revocation(std::to_string(index), (index + valid_count) * 1s);
+    command_size += estimate_size(command);
+    append_command(author, log, command);
+    if (index % 1000 != 0) continue;
+    const CheckpointPlan plan = plan_revocation_checkpoint(log, index * 1s);
+    if (!plan.is_due) continue;
+    for (const Command& part : plan.commands) checkpoint_size += estimate_size(part);
+    ASSERT_THAT(merge_trusted_batches(log, sign_run(next_run++, plan.commands)), IsEmpty());
   }
-  EXPECT_LE(log.get_all_heads().size(), 2 * valid_count + 100);
-  EXPECT_LE(checkpoint_entry_count, command_count);
+  std::size_t log_size = 0;
+  for (const auto& [run_id, run] : log.get_runs()) log_size += run.size;
+  EXPECT_LE(log_size, command_size / 2);
+  EXPECT_LE(log.get_revocations().count_revocations(), command_count / 2U);
+  EXPECT_LE(checkpoint_size, command_size);
   EXPECT_THAT(log.get_summary(), SizeIs(2));
 }
 

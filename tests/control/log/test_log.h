@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "control/log/command_log.h"
+#include "control/log/checkpoints.h"
 #include "control/log/stage_commands.h"
 #include "control/test_signature.h"
 
@@ -20,13 +20,34 @@ inline CommandAuthor make_test_author(RunId run, Role role = Role::Control) {
 
 inline Command make_revocation(const std::string& ticket_id,
                                std::optional<Duration> expiry_time = {}) {
-  return {.key = {CommandKind::Revocation, ticket_id},
-          .payload = serialize_fields(Revocation{expiry_time})};
+  const Revocation revocation{ticket_id, expiry_time};
+  return make_revocation_commands({&revocation, 1})[0];
 }
 
-inline Command make_checkpoint_command(const CommandLog& log, Duration wall_time) {
-  return {.key = {CommandKind::Checkpoint},
-          .payload = serialize_fields(log.make_checkpoint(wall_time))};
+// Returns the ids "PREFIX0" and so on.
+inline std::vector<Revocation> make_revocations(std::size_t count, const std::string& prefix = "") {
+  std::vector<Revocation> revocations;
+  while (revocations.size() < count)
+    revocations.push_back({prefix + std::to_string(revocations.size())});
+  return revocations;
+}
+
+// Returns the batches of one run, which has a batch for each command.
+inline std::vector<CommandBatch> sign_run(RunId run, const std::vector<Command>& commands,
+                                          Role role = Role::Control) {
+  CommandAuthor author = make_test_author(run, role);
+  std::vector<CommandBatch> batches;
+  for (const Command& command : commands) batches.push_back(*author.sign_commands({command}));
+  return batches;
+}
+
+// Appends both kinds of checkpoint, as the runs first_run and first_run + 1.
+inline void append_checkpoints(CommandLog& log, RunId first_run, Duration wall_time) {
+  for (const CheckpointPlan& plan :
+       {plan_record_checkpoint(log), plan_revocation_checkpoint(log, wall_time)}) {
+    for (const CommandBatch& batch : sign_run(first_run++, plan.commands))
+      EXPECT_TRUE(log.merge_batch(batch));
+  }
 }
 
 // Returns the id of command.
@@ -36,13 +57,20 @@ inline CommandId append_command(CommandAuthor& author, CommandLog& log, Command 
   return batch.first_id;
 }
 
+// A batch may follow a gap until a later one, which is a checkpoint, has been merged.
 inline void copy_missing_commands(const CommandLog& source, CommandLog& target,
                                   std::size_t max_batch_count = SIZE_MAX) {
-  for (const CommandBatch& batch : source.list_missing_batches(target.get_summary())) {
-    if (max_batch_count-- == 0) return;
+  std::vector<CommandBatch> batches = source.list_missing_batches(target.get_summary());
+  const bool is_complete = batches.size() <= max_batch_count;
+  if (!is_complete) batches.resize(max_batch_count);
+  const auto merge_batch = [&](const CommandBatch& batch) {
     const auto result = target.merge_batch(*parse_fields<CommandBatch>(serialize_fields(batch)));
-    ASSERT_TRUE(result) << result.error().message;
+    EXPECT_TRUE(result || result.error().code == ErrorCode::Conflict) << result.error().message;
+    return result.has_value();
+  };
+  while (std::erase_if(batches, merge_batch) > 0) {
   }
+  EXPECT_TRUE(batches.empty() || !is_complete);
 }
 
 }  // namespace voxcast
