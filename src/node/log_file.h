@@ -43,7 +43,7 @@ class LogFiles : public LogStorage {
     bool has_revocations = false;
     std::size_t reserve_size = 0;
     std::string pending_records;  // Guarded by mutex_.
-    FileDescriptor descriptor;
+    FileDescriptor descriptor{};
     std::size_t size = 0;
     std::size_t reserved_end = 0;
     bool has_failed = false;

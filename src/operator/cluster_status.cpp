@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/json_types.h"
+#include "node/status_group.h"
 #include "operator/alarms.h"
 #include "operator/status_text.h"
 #include "security/node_protocol.h"
@@ -15,6 +16,11 @@ using Json = nlohmann::json;
 constexpr Duration status_timeout = 1500ms;
 // An encoder reports a stage as idle after 100 ms, which a busy host exceeds while viewers play.
 constexpr double max_streaming_silence_s = 1;
+
+Result<Json> parse_status(const Result<std::string>& body) {
+  VOXCAST_RETURN_IF_ERROR(body);
+  return convert_json(*body, [](const Json& json) { return json; });
+}
 
 Json describe_node(const NodeRecord& node, Result<Json> status) {
   Json description =
@@ -181,10 +187,7 @@ Json summarize_cluster(std::vector<StageRecord> stages, Json nodes, bool has_con
 }
 
 Task<Result<Json>> fetch_node_status(HttpClient& client, NodeRecord node) {
-  const Result<std::string> body =
-      co_await call_node(client, node, {status_route, "", status_timeout});
-  VOXCAST_CO_RETURN_IF_ERROR(body);
-  co_return convert_json(*body, [](const Json& json) { return json; });
+  co_return parse_status(co_await call_node(client, node, {status_route, "", status_timeout}));
 }
 
 Task<Json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord> nodes) {
@@ -192,14 +195,11 @@ Task<Json> collect_node_statuses(OperatorClient& client, std::vector<NodeRecord>
   std::ranges::sort(nodes, {}, [](const NodeRecord& node) {
     return std::tuple(node.role, node.name.size(), node.name);
   });
-  std::vector<Task<Result<Json>>> requests;
-  for (const NodeRecord& node : nodes)
-    requests.push_back(fetch_node_status(client.get_http_client(), node));
-  std::vector<Result<Json>> statuses =
-      co_await gather_results(client.get_timer(), std::move(requests));
+  const std::vector<Result<std::string>> bodies =
+      co_await fetch_statuses(client.get_http_client(), client.get_timer(), nodes, status_timeout);
   Json descriptions = Json::array();
-  for (std::size_t index = 0; index < statuses.size(); ++index)
-    descriptions.push_back(describe_node(nodes[index], std::move(statuses[index])));
+  for (std::size_t index = 0; index < nodes.size(); ++index)
+    descriptions.push_back(describe_node(nodes[index], parse_status(bodies[index])));
   co_return descriptions;
 }
 

@@ -7,6 +7,7 @@
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
 #include "node/roles/threaded_relay.h"
+#include "node/status_group.h"
 #include "node/web_assets.h"
 #include "runtime/clock.h"
 #include "runtime/file.h"
@@ -44,6 +45,21 @@ Status serve_browsers(Network& network, const NodeConfig& node) {
   return {};
 }
 
+void serve_status_group(Network& network, TaskTimer& timer, TaskGroup& tasks) {
+  network.add_route(group_status_route, {Role::Operator},
+                    [&](TimePoint, HttpRequest request, HttpResponder responder) {
+                      tasks.start_task(serve_group_status(network, timer, std::move(request.body)),
+                                       [responder = std::move(responder)](Result<std::string> body) {
+                                         responder(make_http_response(std::move(body)));
+                                       });
+                    });
+  network.add_route(member_status_route, {Role::Relay},
+                    [&](TimePoint now, const HttpRequest&, HttpResponder responder) {
+                      network.route_request(now, {.target = status_route, .peer_role = Role::Operator},
+                                            std::move(responder));
+                    });
+}
+
 RelayOptions make_relay_options(RoleHost& host) {
   const NodeConfig& node = host.get_process().get_node();
   return {.name = node.name,
@@ -73,6 +89,10 @@ Status run_relay_role(RoleHost& host) {
   RelayNode& node = relay.get_node();
   const TimePoint membership_deadline = get_monotonic_time() + membership_timeout;
   process.get_timing_route().set_frame_source(node.get_timing_log(), node.get_timebase());
+  TaskTimer timer;
+  TaskGroup tasks;
+  serve_status_group(process.get_network(), timer, tasks);
+  process.get_loop().add_state_machine(timer);
   host.run_role(node, [&](TimePoint now) {
     const RelayStatus status = node.get_status();
     nlohmann::json description = describe_relay(status);
@@ -80,6 +100,7 @@ Status run_relay_role(RoleHost& host) {
       description["is_ready"] = false;
     return description;
   });
+  process.get_loop().remove_state_machine(timer);
   return {};
 }
 

@@ -18,13 +18,17 @@ constexpr std::size_t search_growth_factor = 4;
 }  // namespace
 
 void RegistrarLinks::set_membership(const Membership& membership) {
-  std::vector<Link> previous = std::exchange(links_, {});
-  for (const NodeRecord* relay : rank_nodes(membership, Role::Relay, rank_key)) {
-    const auto match = std::ranges::find(previous, relay->name, &Link::name);
-    const bool is_known = match != previous.end() && match->address == relay->address;
-    links_.push_back(is_known ? std::exchange(*match, {}) : Link{relay->name, relay->address});
+  std::map<NodeName, Link> previous;
+  for (Link& link : std::exchange(links_, {})) {
+    if (link.connection != 0 || link.health != Health::Unknown) previous[link.name] = std::move(link);
   }
-  for (Link& link : previous) close_link(link, Health::Unknown);
+  for (const NodeRecord* relay : rank_nodes(membership, Role::Relay, rank_key)) {
+    const auto match = previous.find(relay->name);
+    const bool is_known = match != previous.end() && match->second.address == relay->address;
+    links_.push_back(is_known ? std::move(previous.extract(match).mapped())
+                              : Link{relay->name, relay->address});
+  }
+  for (auto& [name, link] : previous) close_link(link, Health::Unknown);
 }
 
 std::vector<ConnectionId> RegistrarLinks::select_connections(TimePoint now) {
