@@ -1,72 +1,67 @@
 #include "control/membership_view.h"
 
-#include <gtest/gtest.h>
+#include "control/log/record_commands.h"
+#include "control/log/test_log.h"
 
 namespace voxcast {
 namespace {
 
-constexpr ClusterTime cluster_now(100s);
-
-MembershipSnapshot make_snapshot(std::string store_id, std::int64_t revision, StageState state,
-                                 Duration change_time) {
-  return {std::move(store_id), revision, {.stages = {{"main", state, ClusterTime(change_time)}}}};
-}
-
-std::pair<StageState, Duration> get_version(const MembershipView& view) {
-  const StageRecord stage = view.get_membership().stages.at(0);
-  return {stage.state, stage.state_change_time.time_since_epoch()};
-}
-
-TEST(MembershipView, WithoutEtcdOnlyAPastTimeWithAChecksumIsPassedOn) {
-  const auto is_passed_on = [](StageState state, Duration change_time, bool has_checksum,
-                               CacheTrust trust) {
-    MembershipView view({make_snapshot("id", 7, state, change_time), has_checksum});
-    view.raise_cache_trust(trust);
-    view.check_times(std::nullopt);
-    EXPECT_EQ(get_version(view), std::pair(state, 0us));
-    view.check_times(cluster_now);
-    return get_version(view) == std::pair(state, change_time);
-  };
-  EXPECT_FALSE(is_passed_on(StageState::Hold, 50s, true, CacheTrust::NoRecords));
-  EXPECT_TRUE(is_passed_on(StageState::Hold, 50s, true, CacheTrust::OffAirRecords));
-  EXPECT_FALSE(is_passed_on(StageState::Live, 50s, true, CacheTrust::OffAirRecords));
-  EXPECT_TRUE(is_passed_on(StageState::Live, 50s, true, CacheTrust::AllRecords));
-  EXPECT_FALSE(is_passed_on(StageState::Hold, 50s, false, CacheTrust::AllRecords));
-  EXPECT_FALSE(is_passed_on(StageState::Hold, 28h, true, CacheTrust::AllRecords));
-}
-
-TEST(MembershipView, AnUnsignedHoldIsRestoredBeforeAnEncoderStarts) {
-  MembershipView view({make_snapshot("id", 7, StageState::Hold, 50s)});
-  view.merge_stored_snapshot(make_snapshot("new", 1, StageState::Live, 0s), std::nullopt);
-  EXPECT_EQ(view.list_lost_stages().size(), 1U);
-}
-
-TEST(MembershipView, ALostRecordSurvivesRestartsUntilItIsRestored) {
-  // A new store, and one that was rolled back.
-  for (MembershipSnapshot stored : {make_snapshot("new", 9, StageState::Live, 0s),
-                                    make_snapshot("id", 6, StageState::Live, 10s)}) {
-    MembershipSnapshot cached = make_snapshot("id", 7, StageState::Hold, 50s);
-    for (int restart_count = 0; restart_count < 2; ++restart_count, stored.revision += 10) {
-      MembershipView view({cached});
-      view.merge_stored_snapshot(stored, std::nullopt);
-      EXPECT_EQ(get_version(view), std::pair(StageState::Hold, 0us));
-      EXPECT_EQ(view.list_lost_stages().size(), stored.store_id == "new" ? 1U : 0U);
-      EXPECT_TRUE(view.check_times(cluster_now));
-      EXPECT_TRUE(view.list_lost_stages() == cached.membership.stages);
-      cached = view.get_snapshot();
-    }
+class MembershipViewTest : public testing::Test {
+ protected:
+  bool apply_command(const Command& command, bool defers_live = false) {
+    append_command(author, log, command);
+    return view.apply_changes(log.take_changed_keys(), defers_live);
   }
+
+  CommandLog log = make_test_log();
+  CommandAuthor author = make_test_author(1);
+  MembershipView view{log, {{{.name = "a"}, {.name = "b"}}, {{"main", StageState::Hold}}}};
+  const Membership& membership = view.get_membership();
+};
+
+TEST_F(MembershipViewTest, ADefaultCountsUntilTheLogReplacesItOrIsComplete) {
+  const NodeRecord rig{"b", Role::Rig, "eu", {"host", 1}, "https://b", "main", true, true};
+  EXPECT_TRUE(apply_command(make_node_command(log, rig, 1s)));
+  EXPECT_EQ(membership.nodes, (std::vector<NodeRecord>{{.name = "a"}, rig}));
+  EXPECT_TRUE(view.drop_defaults());
+  EXPECT_EQ(membership.nodes, std::vector{rig});
+  EXPECT_TRUE(membership.stages.empty());
 }
 
-TEST(MembershipView, AFutureTimeIsNeverRestoredAndYieldsToAnOperator) {
-  MembershipView view({});
-  view.merge_stored_snapshot(make_snapshot("id", 7, StageState::Hold, 28h), cluster_now);
-  EXPECT_EQ(get_version(view), std::pair(StageState::Hold, 0us));
-  view.merge_stored_snapshot(make_snapshot("new", 1, StageState::Live, 0s), cluster_now);
-  EXPECT_EQ(get_version(view), std::pair(StageState::Hold, 0us));
-  EXPECT_TRUE(view.list_lost_stages().empty());
-  view.merge_stored_snapshot(make_snapshot("new", 2, StageState::Live, 99s), cluster_now);
-  EXPECT_EQ(get_version(view), std::pair(StageState::Live, Duration(99s)));
+TEST_F(MembershipViewTest, ARevocationOrAnEqualRecordIsNoChange) {
+  EXPECT_FALSE(apply_command(make_revocation("a")));
+  EXPECT_FALSE(apply_command(make_node_command(log, {.name = "a"}, 1s)));
+}
+
+TEST_F(MembershipViewTest, ACommandSupersedesItsParentAlthoughItsClockIsBehind) {
+  apply_command(make_node_command(log, {.name = "a", .region = "eu"}, 1h));
+  EXPECT_TRUE(apply_command(make_removal_command(log, {CommandKind::Node, "a"}, 1s)));
+  // The head of another store, which preceded both.
+  EXPECT_FALSE(apply_command(make_node_command(make_test_log(), {.name = "a"}, 1min)));
+  EXPECT_EQ(membership.nodes, (std::vector<NodeRecord>{{.name = "b"}}));
+}
+
+TEST_F(MembershipViewTest, KeepsEachSettingAndTheTombstoneOfAStage) {
+  const StageRecord stage{.name = "side",
+                          .state = StageState::Rehearsal,
+                          .frame_rate_hz = 29.97,
+                          .volume_m = {7, 6, 5},
+                          .voxel_size_m = 0.002,
+                          .base_layer_cap_mbps = 1.5,
+                          .color_quality = 80};
+  apply_command(make_settings_command(log, stage, 1s));
+  EXPECT_TRUE(membership.stages.at(1) == stage);
+  apply_command(make_removal_command(log, {CommandKind::StageSettings, "side"}, 2s));
+  EXPECT_EQ(membership.stages.size(), 1U);
+  EXPECT_TRUE(membership.removed_stages.at(0).is_removed);
+}
+
+TEST_F(MembershipViewTest, AStageGoesOnAirOnlyOnceTheNodeHasCaughtUp) {
+  EXPECT_FALSE(apply_command(make_settings_command(log, {"main", StageState::Live}, 1s), true));
+  EXPECT_EQ(membership.stages.at(0).state, StageState::Hold);
+  EXPECT_TRUE(view.apply_changes({}));
+  EXPECT_EQ(membership.stages.at(0).state, StageState::Live);
+  EXPECT_TRUE(apply_command(make_settings_command(log, {"main", StageState::Hold}, 2s), true));
 }
 
 }  // namespace

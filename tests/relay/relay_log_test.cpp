@@ -1,17 +1,11 @@
-#include "control/revocation_transfer.h"
-
-#include <list>
-
-#include "cluster/virtual_services.h"
-#include "control/membership_follower.h"
-#include "control/revocations.h"
+#include "control/log/test_log.h"
 #include "relay/access_fixture.h"
 
 namespace voxcast {
 namespace {
 
 // No node reaches a control node or a peer over TCP.
-class RevocationTransferTest : public AccessFixture {
+class RelayLogTest : public AccessFixture {
  protected:
   void start_nodes(int relay_count) {
     add_node("encoder", Role::Encoder);
@@ -22,26 +16,26 @@ class RevocationTransferTest : public AccessFixture {
   }
 
   void start_with_empty_list(const NodeName& name) {
-    const auto apply_revocations = [this, name] {
-      Membership view = membership;
-      view.revoked_tickets = followers[name]->get_membership().revoked_tickets;
-      if (relays.contains(name))
-        relays[name]->set_membership(network.get_host(name).get_time(), view);
-    };
     kill_node(name);
-    followers[name] = &follower_storage.emplace_back(
-        client, std::vector<Address>{{"control"}}, network.get_host(name).record,
-        CachedMembership(),
-        MembershipFollowerCallbacks{.handle_change = apply_revocations,
-                                    .get_cluster_time = [] { return std::nullopt; }});
+    logs[name] = std::make_unique<LogReplica>(make_test_log());
     start_node(name);
   }
 
-  void revoke_tickets(const NodeName& name, const std::set<std::string>& ids,
-                      const SnapshotSigner& signer = make_test_signer()) {
-    const MembershipSnapshot copy{.membership = {.revoked_tickets = {ids.begin(), ids.end()}}};
-    ASSERT_TRUE(
-        followers[name]->add_signed_revocations({*format_signed_snapshot(copy, signer)}, signer));
+  // Each call is a run of its own.
+  void revoke_tickets(const std::vector<NodeName>& names, const std::set<std::string>& ids,
+                      Role signer_role = Role::Operator) {
+    std::vector<Revocation> revocations;
+    for (const std::string& id : ids) revocations.push_back({id});
+    const auto batches = sign_run(++run_count, make_revocation_commands(revocations), signer_role);
+    for (const NodeName& name : names) {
+      network.post_action(network.get_host(name), 0us, [=, this] {
+        tasks.start_task(logs[name]->merge_batches(batches, BatchTrust::Trusted));
+      });
+    }
+  }
+
+  std::size_t count_revocations(const NodeName& name) {
+    return logs[name]->get_log().get_revocations().count_revocations();
   }
 
   // Joins as soon as the starting relay admits a viewer.
@@ -61,26 +55,24 @@ class RevocationTransferTest : public AccessFixture {
   }
 
   Random random{1};
-  testing_services::VirtualClock clock;
-  testing_services::VirtualHttpClient::Servers servers;
-  testing_services::VirtualHttpClient client{clock, servers, Role::Relay, "relay"};
-  std::list<MembershipFollower> follower_storage;
+  RunId run_count = 0;
+  TaskGroup tasks;
 };
 
-TEST_F(RevocationTransferTest, ARelayWithAnOldDiskSendsARevokedTicketNoFrame) {
+TEST_F(RelayLogTest, ARelayWithAnOldDiskSendsARevokedTicketNoFrame) {
   start_nodes(1);
   const std::string ticket = issue_ticket();
   std::set<std::string> ids = {ticket};
-  while (ids.size() < max_revoked_ticket_count)
+  while (ids.size() < 20'000)
     ids.insert(std::string(31, 'x') + std::to_string(ids.size()));
-  revoke_tickets("encoder", ids);
-  drop_messages({MessageType::RevocationPage});
+  revoke_tickets({"encoder"}, ids);
+  drop_messages({MessageType::LogPage});
   start_with_empty_list("relay-0");
   TestViewer& viewer = join_starting_relay("relay-0", ticket);
   TestViewer& bystander = add_viewer("relay-0");
   network.run_for(1s);
   drop_messages(
-      {MessageType::RevocationRequest, MessageType::RevocationPage, MessageType::RevocationStatus},
+      {MessageType::LogRequest, MessageType::LogPage, MessageType::LogStatus},
       0.1);
   network.run_for(4s);
   EXPECT_TRUE(viewer.frames.empty());
@@ -88,18 +80,18 @@ TEST_F(RevocationTransferTest, ARelayWithAnOldDiskSendsARevokedTicketNoFrame) {
   EXPECT_TRUE(is_playing(bystander));
 }
 
-TEST_F(RevocationTransferTest, RelaysThatStartTogetherDoNotTrustEachOthersOldLists) {
+TEST_F(RelayLogTest, RelaysThatStartTogetherDoNotTrustEachOthersOldLists) {
   start_nodes(4);
   std::set<std::string> tickets;
   while (tickets.size() < relays.size()) tickets.insert(issue_ticket());
-  revoke_tickets("encoder", tickets);
+  revoke_tickets({"encoder"}, tickets);
   // Only one relay reaches the encoder, and the others' pages arrive later than its own.
   const NodeName root_name = get_ranked_name(Role::Relay, 0);
   std::set<Role> delayed_roles = {Role::Encoder, Role::Relay};
   network.should_drop = [&](const NodeRecord& source, const NodeRecord& destination,
                             ByteSpan message) {
     return (source.role == Role::Encoder && destination.name != root_name) ||
-           (get_message_type(message) == MessageType::RevocationPage &&
+           (get_message_type(message) == MessageType::LogPage &&
             delayed_roles.contains(source.role));
   };
   const auto relay_records = std::span(membership.nodes).subspan(1);
@@ -119,17 +111,17 @@ TEST_F(RevocationTransferTest, RelaysThatStartTogetherDoNotTrustEachOthersOldLis
   drop_messages({});
 }
 
-TEST_F(RevocationTransferTest, ARunningRelayFollowsItsPublishersList) {
+TEST_F(RelayLogTest, ARunningRelayFollowsItsPublishersList) {
   start_nodes(1);
   const std::string ticket = issue_ticket();
   TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
   ASSERT_TRUE(is_playing(viewer));
-  revoke_tickets("encoder", {ticket});
+  revoke_tickets({"encoder"}, {ticket});
   network.run_for(1100ms);
   EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
 }
 
-TEST_F(RevocationTransferTest, ATransferEndsAlthoughTheListKeepsChanging) {
+TEST_F(RelayLogTest, ATransferEndsAlthoughTheListKeepsChanging) {
   start_nodes(1);
   const std::string ticket = issue_ticket();
   TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
@@ -137,58 +129,59 @@ TEST_F(RevocationTransferTest, ATransferEndsAlthoughTheListKeepsChanging) {
   while (ids.size() < 1000) ids.insert(std::string(60, 'x') + std::to_string(ids.size()));
   int page_count = 0;
   network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
-    return get_message_type(message) == MessageType::RevocationPage && ++page_count > 16;
+    return get_message_type(message) == MessageType::LogPage && ++page_count > 16;
   };
-  revoke_tickets("encoder", ids);
+  revoke_tickets({"encoder"}, ids);
   for (int index = 0; index < 10; ++index, page_count = 0) {
-    revoke_tickets("encoder", {std::to_string(index)});
+    revoke_tickets({"encoder"}, {std::to_string(index)});
     network.run_for(300ms);
   }
   drop_messages({});
   EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
 }
 
-TEST_F(RevocationTransferTest, OneMissedRevocationOfALongListTakesFewRoundTrips) {
+TEST_F(RelayLogTest, OneMissedRevocationOfALongListTakesOnePage) {
   start_nodes(1);
   std::set<std::string> ids;
   while (ids.size() < 8000) ids.insert(std::string(60, 'x') + std::to_string(ids.size()));
-  for (const char* name : {"encoder", "relay-0"}) revoke_tickets(name, ids);
+  revoke_tickets({"encoder", "relay-0"}, ids);
+  network.run_for(1s);
   std::size_t page_count = 0;
   network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
-    page_count += get_message_type(message) == MessageType::RevocationPage;
+    page_count += get_message_type(message) == MessageType::LogPage;
     return false;
   };
-  revoke_tickets("encoder", {"missed"});
+  revoke_tickets({"encoder"}, {"missed"});
   network.run_for(3s);
   drop_messages({});
-  ASSERT_EQ(followers["relay-0"]->get_membership().revoked_tickets.size(), ids.size() + 1);
-  EXPECT_LE(page_count, 4 * RevocationRequest::max_page_count);
+  ASSERT_EQ(count_revocations("relay-0"), ids.size() + 1);
+  EXPECT_EQ(page_count, 1U);
 }
 
-TEST_F(RevocationTransferTest, ReadsOnlyTheChangedPagesOfALaterSnapshotDespiteLoss) {
+TEST_F(RelayLogTest, ReadsOnlyTheMissedCommandsDespiteLoss) {
   start_nodes(1);
   std::set<std::string> ids;
   while (ids.size() < 8000) ids.insert(std::to_string(ids.size()) + std::string(60, 'x'));
-  revoke_tickets("relay-0", ids);
-  for (int index = 0; index < 10; ++index) ids.insert(std::to_string(index) + "5-missed");
+  revoke_tickets({"encoder", "relay-0"}, ids);
+  network.run_for(1s);
   std::size_t page_count = 0;
   network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
-    return get_message_type(message) == MessageType::RevocationPage && ++page_count % 7 == 0;
+    return get_message_type(message) == MessageType::LogPage && ++page_count % 7 == 0;
   };
-  revoke_tickets("encoder", ids);
+  for (int index = 0; index < 10; ++index) revoke_tickets({"encoder"}, {std::to_string(index) + "5-missed"});
   network.run_for(2s);
   drop_messages({});
-  EXPECT_EQ(followers["relay-0"]->get_membership().revoked_tickets.size(), ids.size());
-  EXPECT_LE(page_count, 3 * RevocationRequest::max_page_count);
+  EXPECT_EQ(count_revocations("relay-0"), ids.size() + 10);
+  EXPECT_LE(page_count, 12U);
 }
 
-TEST_F(RevocationTransferTest, ARelayWithALongerListReadsItsPublishersListOnce) {
+TEST_F(RelayLogTest, ARelayAndItsPublisherReadEachOthersCommandsOnce) {
   start_nodes(1);
-  revoke_tickets("relay-0", {"a", "b"});
-  revoke_tickets("encoder", {"a"});
+  revoke_tickets({"relay-0"}, {"a", "b"});
+  revoke_tickets({"encoder"}, {"a"});
   std::size_t page_count = 0;
   network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
-    page_count += get_message_type(message) == MessageType::RevocationPage;
+    page_count += get_message_type(message) == MessageType::LogPage;
     return false;
   };
   TestViewer& viewer = add_viewer("relay-0");
@@ -198,11 +191,11 @@ TEST_F(RevocationTransferTest, ARelayWithALongerListReadsItsPublishersListOnce) 
   drop_messages({});
 }
 
-TEST_F(RevocationTransferTest, ARelayThatCannotFetchTheRevocationsSendsARevokedTicketNoFrame) {
-  drop_messages({MessageType::RevocationRequest});
+TEST_F(RelayLogTest, ARelayThatCannotFetchTheRevocationsSendsARevokedTicketNoFrame) {
+  drop_messages({MessageType::LogRequest, MessageType::LogStatus});
   start_nodes(1);
   const std::string ticket = issue_ticket();
-  revoke_tickets("encoder", {ticket});
+  revoke_tickets({"encoder"}, {ticket});
   start_with_empty_list("relay-0");
   TestViewer& viewer = join_starting_relay("relay-0", ticket);
   TestViewer& bystander = add_viewer("relay-0");
@@ -214,37 +207,35 @@ TEST_F(RevocationTransferTest, ARelayThatCannotFetchTheRevocationsSendsARevokedT
   EXPECT_TRUE(viewer.frames.empty());
 }
 
-TEST_F(RevocationTransferTest, ARelaysKeyCannotRevokeATicketOnAnotherRelay) {
+TEST_F(RelayLogTest, ARelaysKeyCannotRevokeATicketOnAnotherRelay) {
   start_nodes(2);
   const std::string ticket = issue_ticket();
   TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
-  const SnapshotSigner forger{[](std::string_view) { return std::string("forged"); },
-                              [](std::string_view, std::string_view) { return true; }};
-  revoke_tickets("relay-1", {ticket}, forger);
+  revoke_tickets({"relay-1"}, {ticket}, Role::Relay);
   network.run_for(5s);
   ASSERT_EQ(request_join(connect_peer("relay-1"), {.ticket = ticket}), JoinResult::TicketRevoked);
   EXPECT_TRUE(is_playing(viewer));
 }
 
-TEST_F(RevocationTransferTest, AViewerCannotReadTheList) {
+TEST_F(RelayLogTest, AViewerCannotReadTheList) {
   start_nodes(1);
   std::set<Role> answered_roles;
   network.should_drop = [&](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
     if (destination.name.starts_with("peer") &&
-        get_message_type(message) == MessageType::RevocationStatus)
+        get_message_type(message) == MessageType::LogPage)
       answered_roles.insert(destination.role);
     return false;
   };
   for (const char* name : {"encoder", "relay-0"}) {
     for (const Role role : {Role::Viewer, Role::Relay})
-      connect_peer(name, role).send_message(RevocationRequest{1, {0, UINT16_MAX}});
+      connect_peer(name, role).send_message(LogRequest{1, {}, {0, UINT16_MAX}});
   }
   network.run_for(100ms);
   EXPECT_EQ(answered_roles, std::set{Role::Relay});
   drop_messages({});
 }
 
-TEST_F(RevocationTransferTest, RevocationEndsSessionsAndTokensEvenOnARelayWithAStaleMembership) {
+TEST_F(RelayLogTest, RevocationEndsSessionsAndTokensEvenOnARelayWithAStaleMembership) {
   start_nodes(2);
   const std::string ticket = issue_ticket();
   TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
@@ -252,7 +243,7 @@ TEST_F(RevocationTransferTest, RevocationEndsSessionsAndTokensEvenOnARelayWithAS
                                     .resume_token = viewer.response->resume_token};
   TestViewer& standby = join_viewer("relay-1", standby_request);
   TestViewer& bystander = add_viewer("relay-0");
-  revoke_tickets("relay-1", {ticket});
+  revoke_tickets({"relay-1"}, {ticket});
   network.run_for(3s);
   EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
   EXPECT_EQ(standby.denial_cause, JoinResult::TicketRevoked);

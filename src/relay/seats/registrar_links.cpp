@@ -1,6 +1,7 @@
 #include "relay/seats/registrar_links.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "cluster/topology.h"
