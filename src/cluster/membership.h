@@ -79,7 +79,6 @@ struct StageRecord {
 struct Membership {
   std::vector<NodeRecord> nodes;             // Sorted by name.
   std::vector<StageRecord> stages;           // Sorted by name.
-  std::vector<std::string> revoked_tickets;  // Sorted ids. None is ever removed.
   // Tombstones, sorted by name. A MembershipSnapshot holds them in stages instead.
   std::vector<StageRecord> removed_stages;
   bool operator==(const Membership&) const = default;

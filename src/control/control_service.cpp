@@ -195,8 +195,30 @@ Task<Status> ControlService::change_nodes(HttpRequest request) {
   co_return Status();
 }
 
+Task<Status> ControlService::wait_for_registration_turn() {
+  if (!registration_waiters_) {
+    start_registration_interval();
+    co_return Status();
+  }
+  Completion<Error> turn;
+  registration_waiters_->emplace_back(turn.make_callback());
+  co_await turn;
+  co_return Status();
+}
+
+void ControlService::start_registration_interval() {
+  registration_waiters_.emplace();
+  timer_.start_timer(compute_node_change_interval(get_membership()),
+                     [this](TimePoint now, const Error& error) {
+                       const auto waiters = *std::exchange(registration_waiters_, {});
+                       if (!waiters.empty()) start_registration_interval();
+                       for (const TaskTimer::Callback& waiter : waiters) waiter(now, error);
+                     });
+}
+
 Task<Status> ControlService::register_node(NodeRecord node) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_node_name(node.name));
+  std::ignore = co_await wait_for_registration_turn();
   const LogStore::CommandFactory make_commands = [&](const CommandLog& log) {
     if (find_node_record(log, node.name) == node) return std::vector<Command>();
     return std::vector{make_node_command(log, node, get_command_time())};

@@ -41,6 +41,9 @@ class ControlService : public StateMachine {
   Task<Result<std::string>> revoke_tickets(std::string body);
   Task<Status> change_nodes(HttpRequest request);
   Task<Status> register_node(NodeRecord node);
+  // The registrations of one compute_node_change_interval() become one batch.
+  Task<Status> wait_for_registration_turn();
+  void start_registration_interval();
   Task<Result<std::string>> execute_archive_transaction(std::string body);
   void handle_change(const std::set<CommandKey>& keys);
   void notify_control_nodes();
@@ -57,6 +60,7 @@ class ControlService : public StateMachine {
   StageService stage_service_;
   // The control nodes with a notification in flight, and whether each needs another.
   std::map<NodeName, bool> pending_notifications_;
+  std::optional<std::vector<TaskTimer::Callback>> registration_waiters_;  // Set in an interval.
   TaskGroup tasks_;
 };
 

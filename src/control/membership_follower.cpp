@@ -78,14 +78,29 @@ TimePoint MembershipFollower::get_next_timeout() const {
 
 void MembershipFollower::handle_log_change(const std::set<CommandKey>& keys) {
   const bool has_changed = view_.apply_changes(keys, /*defers_live=*/replica_.is_catching_up());
-  if (has_changed) update_membership();
   update_position();
-  if (has_changed) options_.handle_change();
+  if (has_changed) publish_membership();
   std::erase_if(waiters_, [this](const std::weak_ptr<Waiter>& entry) {
     const std::shared_ptr<Waiter> waiter = entry.lock();
     if (waiter && !waiter->condition()) return false;
     if (waiter) timer_.start_timer(0us, waiter->resume);
     return true;
+  });
+}
+
+// A role recomputes its topology, at a cost that grows with the cluster, so changes of only the
+// nodes are coalesced.
+void MembershipFollower::publish_membership() {
+  const Membership& latest = view_.get_membership();
+  has_unpublished_nodes_ = is_coalescing_ && latest.stages == membership_.stages &&
+                           latest.removed_stages == membership_.removed_stages;
+  if (has_unpublished_nodes_) return;
+  update_membership();
+  options_.handle_change();
+  if (std::exchange(is_coalescing_, true)) return;
+  timer_.start_timer(compute_node_change_interval(membership_), [this](TimePoint, const Error&) {
+    is_coalescing_ = false;
+    if (has_unpublished_nodes_) publish_membership();
   });
 }
 
@@ -103,7 +118,7 @@ void MembershipFollower::update_membership() {
 
 void MembershipFollower::update_position() {
   const NodeRecord& own_record = options_.own_record;
-  LogReplica::Position position{.relay_order = compute_source_order(membership_, own_record),
+  LogReplica::Position position{.relay_order = compute_source_order(view_.get_membership(), own_record),
                                 .digest = get_log().get_digest()};
   const std::vector<NodeRecord>& nodes = view_.get_membership().nodes;
   const auto node = std::ranges::lower_bound(nodes, own_record.name, {}, &NodeRecord::name);

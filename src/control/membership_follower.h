@@ -71,6 +71,7 @@ class MembershipFollower : public StateMachine {
   Task<Status> wait_until(std::function<bool()> condition, Duration timeout);
   void set_store_connection(bool has_connection);
   void handle_log_change(const std::set<CommandKey>& keys);
+  void publish_membership();
   void update_membership();
   void update_position();
 
@@ -83,6 +84,7 @@ class MembershipFollower : public StateMachine {
   MembershipView view_;
   Membership membership_;
   bool is_confirmed_ = false;
+  bool is_coalescing_ = false, has_unpublished_nodes_ = false;
   std::string imported_store_id_;
   std::optional<std::size_t> refused_count_;  // Of an import whose commands have not arrived yet.
   std::vector<std::weak_ptr<Waiter>> waiters_;

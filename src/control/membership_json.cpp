@@ -82,25 +82,19 @@ static void from_json(const nlohmann::json& json, StageRecord& stage) {
   visit_stage_fields(stage, [&](const char* key, auto& value) { value = json.value(key, value); });
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages, revoked_tickets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Membership, nodes, stages)
 
 static void to_json(nlohmann::json& json, const MembershipSnapshot& snapshot) {
   json = {{"store_id", snapshot.store_id},
           {"revision", snapshot.revision},
           {"membership", snapshot.membership}};
   if (!snapshot.node_versions.empty()) json["node_versions"] = snapshot.node_versions;
-  if (!snapshot.signed_copies.empty()) json["signed_copies"] = snapshot.signed_copies;
-  if (!snapshot.stage_copies.empty()) json["stage_copies"] = snapshot.stage_copies;
-  if (!snapshot.peer_states.empty()) json["peer_states"] = snapshot.peer_states;
 }
 static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) {
   json.at("store_id").get_to(snapshot.store_id);
   json.at("revision").get_to(snapshot.revision);
   json.at("membership").get_to(snapshot.membership);
   if (json.contains("node_versions")) json["node_versions"].get_to(snapshot.node_versions);
-  if (json.contains("signed_copies")) json["signed_copies"].get_to(snapshot.signed_copies);
-  if (json.contains("stage_copies")) json["stage_copies"].get_to(snapshot.stage_copies);
-  if (json.contains("peer_states")) json["peer_states"].get_to(snapshot.peer_states);
 }
 
 // A StageRecord with one more field.

@@ -28,6 +28,11 @@ class MembershipView {
   std::set<StageName> deferred_stages_;
 };
 
+// Each change of the nodes costs every node, so those within this interval are handled together.
+inline Duration compute_node_change_interval(const Membership& membership) {
+  return std::min<Duration>(std::ssize(membership.nodes) * 500us, 500ms);
+}
+
 // membership is the view of log.
 MembershipSnapshot make_membership_snapshot(const CommandLog& log, const Membership& membership,
                                             std::string store_id = {});

@@ -1,20 +1,11 @@
 #include "control/log/record_commands.h"
 
 #include <algorithm>
-#include <bit>
+
+#include "control/membership_json.h"
+#include "control/stage_record.h"
 
 namespace voxcast {
-
-template <>
-struct FieldCodec<double> {
-  static void write_field(ByteWriter& writer, double value) {
-    writer.write_varint(std::bit_cast<std::uint64_t>(value));
-  }
-  static void read_field(ByteReader& reader, double& value) {
-    value = std::bit_cast<double>(reader.read_varint<std::uint64_t>());
-  }
-};
-
 namespace {
 
 // The payload of a removal is empty.
@@ -30,16 +21,6 @@ struct NodePayload {
   }
 };
 
-struct SettingsPayload {
-  StageRecord stage;
-  std::uint8_t color_quality = 0;
-  static auto get_fields(auto& self) {
-    auto& stage = self.stage;
-    return std::tie(stage.state, stage.frame_rate_hz, stage.volume_m[0], stage.volume_m[1], stage.volume_m[2],
-                    stage.voxel_size_m, stage.base_layer_cap_mbps, self.color_quality);
-  }
-};
-
 Command make_record_command(const CommandLog& log, const CommandKey& key, std::string payload,
                             Duration wall_time) {
   Command command{key, {}, wall_time, std::move(payload)};
@@ -50,10 +31,9 @@ Command make_record_command(const CommandLog& log, const CommandKey& key, std::s
   return command;
 }
 
-template <typename Payload>
-Result<Payload> parse_latest_payload(const CommandLog& log, const CommandKey& key) {
+std::string get_latest_payload(const CommandLog& log, const CommandKey& key) {
   const LogEntry* head = find_latest_head(log.get_heads(key));
-  return parse_fields<Payload>(head != nullptr ? head->command.payload : "");
+  return head != nullptr ? head->command.payload : "";
 }
 
 }  // namespace
@@ -71,10 +51,11 @@ Command make_node_command(const CommandLog& log, const NodeRecord& node, Duratio
 }
 
 Command make_settings_command(const CommandLog& log, const StageRecord& stage, Duration wall_time) {
-  return make_record_command(
-      log, {CommandKind::StageSettings, stage.name},
-      serialize_fields(SettingsPayload{stage, static_cast<std::uint8_t>(stage.color_quality)}),
-      wall_time);
+  StageRecord settings{.name = stage.name, .state = stage.state};
+  copy_stage_settings(stage, settings);
+  // JSON, so that a later release can add a setting.
+  return make_record_command(log, {CommandKind::StageSettings, stage.name},
+                             format_membership_json(settings), wall_time);
 }
 
 Command make_removal_command(const CommandLog& log, const CommandKey& key, Duration wall_time) {
@@ -92,7 +73,7 @@ bool is_expired_node(std::span<const LogEntry> heads) {
 }
 
 std::optional<NodeRecord> find_node_record(const CommandLog& log, const NodeName& name) {
-  Result<NodePayload> payload = parse_latest_payload<NodePayload>(log, {CommandKind::Node, name});
+  Result<NodePayload> payload = parse_fields<NodePayload>(get_latest_payload(log, {CommandKind::Node, name}));
   if (!payload || payload->role > static_cast<std::uint8_t>(Role::Operator)) return std::nullopt;
   payload->node.name = name;
   payload->node.role = static_cast<Role>(payload->role);
@@ -100,11 +81,10 @@ std::optional<NodeRecord> find_node_record(const CommandLog& log, const NodeName
 }
 
 std::optional<StageRecord> find_stage_settings(const CommandLog& log, const StageName& name) {
-  auto payload = parse_latest_payload<SettingsPayload>(log, {CommandKind::StageSettings, name});
-  if (!payload) return std::nullopt;
-  payload->stage.name = name;
-  payload->stage.color_quality = payload->color_quality;
-  return std::move(payload->stage);
+  Result<StageRecord> stage =
+      parse_membership_json<StageRecord>(get_latest_payload(log, {CommandKind::StageSettings, name}));
+  if (!stage || stage->name != name) return std::nullopt;
+  return *std::move(stage);
 }
 
 }  // namespace voxcast

@@ -2,7 +2,6 @@
 
 #include "control/log/checkpoints.h"
 #include "control/membership_view.h"
-#include "control/log/stage_commands.h"
 
 // Every signature passes, so that the input reaches the checkpoints and the heads.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -19,7 +18,5 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore = plan_record_checkpoint(log);
   std::ignore = plan_revocation_checkpoint(log, 1s);
   std::ignore = make_membership_snapshot(log, MembershipView(log, {}).get_membership());
-  for (const auto& [key, heads] : log.get_all_heads())
-    compute_off_air_time(heads, find_command_in_force(heads)->id);
   return 0;
 }

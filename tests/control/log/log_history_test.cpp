@@ -2,6 +2,7 @@
 // lost or return with old disks. Every loss leaves one copy of each command.
 #include <algorithm>
 
+#include "control/log/record_commands.h"
 #include "control/log/test_log.h"
 #include "core/random.h"
 
@@ -34,6 +35,7 @@ class LogHistory {
   void run_step() {
     now_ += step_interval;
     if (random_.draw_bernoulli(0.3)) give_stage_command();
+    if (random_.draw_bernoulli(0.3)) register_node();
     if (random_.draw_bernoulli(0.2)) give_revocation();
     if (random_.draw_bernoulli(0.05)) write_checkpoint();
     if (random_.draw_bernoulli(0.03)) restart_control_node();
@@ -42,31 +44,36 @@ class LogHistory {
     for (int count = 0; count < 3; ++count) exchange_commands();
   }
 
-  CommandId append_entry(const Command& command) {
-    entries.push_back({append_command(*author_, get_store(), command), command});
-    return entries.back().id;
+  void append_entry(CommandAuthor& author, const Command& command) {
+    entries.push_back({append_command(author, get_store(), command), command});
+  }
+
+  void register_node() {
+    const NodeRecord node{.name = std::to_string(random_.draw_index(3))};
+    append_entry(*author_, make_node_command(get_store(), node, get_wall_time()));
   }
 
   void give_stage_command() {
     Command command{test_stage_key, {}, get_wall_time(), serialize_fields(StageCommand())};
     for (const LogEntry& head : get_store().get_heads(test_stage_key))
       command.parents.push_back(head.id);
-    append_entry(command);
+    CommandAuthor author = make_test_author(random_.draw_bits());
+    append_entry(author, command);
   }
 
   void give_revocation() {
-    append_entry(make_revocation(
+    append_entry(*revocation_author_, make_revocation(
         std::to_string(random_.draw_index(20)),
         random_.draw_bernoulli(0.5) ? std::optional<Duration>(now_ + 100s) : std::nullopt));
   }
 
   void write_checkpoint() {
-    CommandAuthor author = make_test_author(random_.draw_bits());
-    append_command(author, get_store(), make_checkpoint_command(get_store(), get_wall_time()));
+    append_checkpoints(get_store(), random_.draw_bits(), get_wall_time());
   }
 
   void restart_control_node() {
     author_ = make_test_author(random_.draw_bits());
+    revocation_author_ = make_test_author(random_.draw_bits());
     clock_error_ = from_seconds(random_.draw_uniform(-1, 1) * to_seconds(max_clock_error));
   }
 
@@ -87,7 +94,7 @@ class LogHistory {
 
   Random random_;
   std::vector<CommandLog> old_disks_ = replicas;
-  std::optional<CommandAuthor> author_;
+  std::optional<CommandAuthor> author_, revocation_author_;
   Duration now_ = 24h, clock_error_{};
 };
 
@@ -110,18 +117,21 @@ TEST(LogHistory, EveryReplicaEndsWithTheHeadsOfAllCommands) {
     const CommandLog& store = history.replicas[0];
     for (const CommandLog& replica : history.replicas) {
       ASSERT_EQ(replica.get_all_heads(), store.get_all_heads()) << "seed " << seed;
-      ASSERT_EQ(replica.get_expiry_horizon(), store.get_expiry_horizon()) << "seed " << seed;
+      ASSERT_EQ(replica.get_digest(), store.get_digest()) << "seed " << seed;
+      ASSERT_EQ(replica.get_revocations().list_revocations(), store.get_revocations().list_revocations()) << "seed " << seed;
+      ASSERT_EQ(replica.get_revocations().get_expiry_horizon(), store.get_revocations().get_expiry_horizon()) << "seed " << seed;
     }
     for (const auto& [key, expected_heads] : compute_expected_heads(history.entries)) {
       const std::span<const LogEntry> heads = store.get_heads(key);
-      if (key.kind == CommandKind::StageState) {
+      if (key.kind != CommandKind::Revocation) {
         ASSERT_TRUE(std::ranges::equal(heads, expected_heads)) << "seed " << seed;
         continue;
       }
-      for (const LogEntry& revocation : expected_heads) {
-        const auto expiry_time = parse_fields<Revocation>(revocation.command.payload)->expiry_time;
-        ASSERT_TRUE(std::ranges::count(heads, revocation) == 1 ||
-                    (expiry_time && expiry_time <= store.get_expiry_horizon()))
+      for (const LogEntry& entry : expected_heads) {
+        const Revocation revocation = parse_fields<std::vector<Revocation>>(entry.command.payload)->at(0);
+        const RevocationSet& revocations = store.get_revocations();
+        ASSERT_TRUE(revocations.contains_ticket(revocation.ticket_id) ||
+                    (revocation.expiry_time && revocation.expiry_time <= revocations.get_expiry_horizon()))
             << "seed " << seed;
       }
     }

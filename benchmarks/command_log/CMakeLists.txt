@@ -1,2 +1,0 @@
-add_executable(command_log_benchmark command_log_benchmark.cpp)
-target_link_libraries(command_log_benchmark PRIVATE voxcast_control voxcast_runtime fmt::fmt)
