@@ -206,8 +206,7 @@ std::vector<IntervalRange> StageTimeline::add_dropped_ranges(
 
 std::vector<ShowEvent> list_command_events(const StageRecord& stage) {
   std::vector<ShowEvent> events = list_legacy_events(stage);
-  for (StageEntry entry : get_stage_log(stage.log).get_entries()) {
-    entry.signature.clear();
+  for (const StageEntry& entry : get_stage_log(stage.log).list_unsigned_entries()) {
     events.push_back({{stage.name}, ShowEvent::Kind::Command, {}, serialize_fields(entry)});
   }
   return events;

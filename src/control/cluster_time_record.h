@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/key_value_store.h"
+#include "control/log/stage_commands.h"
 
 namespace voxcast {
 
@@ -12,18 +13,13 @@ class ClusterTimeRecord {
       : store_(store), get_wall_time_(std::move(get_wall_time)) {}
 
   Task<Status> store_time(ClusterTime time);
-  // Returns the current time while reports arrive, and afterwards a time shortly after the last
-  // one, which precedes the time at which the nodes start again. Returns zero without any report.
-  Task<Result<ClusterTime>> estimate_time();
-  // Returns the last report plus the wall time since then, or the wall time without any report.
-  Task<Result<ClusterTime>> extrapolate_time();
+  // Returns the last report plus the wall time since then, or else the wall time. Its lower_bound
+  // precedes the time at which the nodes start again.
+  Task<Result<CommandTime>> estimate_time();
 
  private:
-  Task<Result<ClusterTime>> read_time(Duration max_age, ClusterTime default_time);
-  Duration read_wall_time() const { return get_wall_time_ ? get_wall_time_() : Duration(); }
-
   KeyValueStore& store_;
-  std::function<Duration()> get_wall_time_;  // Optional.
+  std::function<Duration()> get_wall_time_;
   ClusterTime written_time_;
 };
 

@@ -2,11 +2,12 @@
 
 namespace voxcast {
 
-StageEntry parse_stage_entry(const LogEntry& entry, std::string signature) {
+StageEntry parse_stage_entry(const CommandBatch& batch) {
+  const LogEntry entry{batch.first_id, batch.commands.at(0)};
   StageEntry parsed{.id = entry.id.run,
                     .wall_time = entry.command.wall_time,
                     .command = {.time = {.source = TimeSource::WallClock}},
-                    .signature = std::move(signature)};
+                    .signature = batch.signature};
   for (const CommandId parent : entry.command.parents) parsed.parents.push_back(parent.run);
   if (Result<StageCommand> command = parse_fields<StageCommand>(entry.command.payload))
     parsed.command = *std::move(command);

@@ -58,8 +58,8 @@ struct StageEntry {
   bool has_exact_time() const { return command.time.source == TimeSource::Node; }
 };
 
-// A payload that cannot be parsed counts as a hold.
-StageEntry parse_stage_entry(const LogEntry& entry, std::string signature = {});
+// batch must have one command. A payload that cannot be parsed counts as a hold.
+StageEntry parse_stage_entry(const CommandBatch& batch);
 CommandBatch make_stage_batch(const StageName& stage, const StageEntry& entry);
 
 }  // namespace voxcast

@@ -77,6 +77,12 @@ void StageLog::find_yielded_commands() {
   }
 }
 
+std::vector<StageEntry> StageLog::list_unsigned_entries() const {
+  std::vector<StageEntry> entries = entries_;
+  for (StageEntry& entry : entries) entry.signature.clear();
+  return entries;
+}
+
 const StageEntry* StageLog::find_entry(StageCommandId id) const {
   const auto index = indexes_.find(id);
   return index == indexes_.end() ? nullptr : &entries_[index->second];
@@ -143,6 +149,26 @@ ShowBoundary StageLog::compute_show_boundary() const {
   return show;
 }
 
+StageLog read_stage_log(const CommandLog& log, const StageName& stage) {
+  std::map<StageCommandId, StageEntry> other_entries;
+  for (const CommandBatch& batch : log.list_stage_batches(stage))
+    other_entries[batch.first_id.run] = parse_stage_entry(batch);
+  // A checkpoint may have dropped the child of a command that it has kept, so this takes only the
+  // ancestors of the heads.
+  std::vector<StageCommandId> pending_ids;
+  for (const LogEntry& head : log.get_heads({CommandKind::StageState, stage}))
+    pending_ids.push_back(head.id.run);
+  std::vector<StageEntry> entries;
+  while (!pending_ids.empty()) {
+    auto entry = other_entries.extract(pending_ids.back());
+    pending_ids.pop_back();
+    if (entry.empty()) continue;
+    std::ranges::copy(entry.mapped().parents, std::back_inserter(pending_ids));
+    entries.push_back(std::move(entry.mapped()));
+  }
+  return StageLog(std::move(entries));
+}
+
 SharedStageLog make_stage_log(std::vector<StageEntry> entries) {
   if (entries.empty()) return {};
   SharedStageLog log{std::make_shared<const StageLog>(std::move(entries))};
@@ -165,12 +191,15 @@ void apply_stage_commands(StageRecord& stage, std::vector<StageEntry> entries) {
   stage.show = log.compute_show_boundary();
 }
 
+void apply_stage_commands(StageRecord& stage, const CommandLog& log) {
+  apply_stage_commands(stage, read_stage_log(log, stage.name).get_entries());
+}
+
 Status validate_stage_command(const StageLog& log, const StageEntry& entry) {
   for (const StageCommandId head : log.get_heads()) {
     if (std::ranges::count(entry.parents, head) > 0) continue;
-    return make_error(
-        ErrorCode::Conflict,
-        fmt::format("stage command {:016x} does not supersede command {:016x}", entry.id, head));
+    return make_error(ErrorCode::Conflict,
+                      fmt::format("the request does not supersede stage command {:016x}", head));
   }
   return {};
 }

@@ -5,12 +5,10 @@
 #include <set>
 
 #include "cluster/membership.h"
+#include "control/log/command_log.h"
 #include "control/log/stage_commands.h"
 
 namespace voxcast {
-
-// A checkpoint keeps this many of a stage's commands.
-inline constexpr std::size_t max_stage_command_count = 512;
 
 // An immutable set of one stage's commands. All results depend only on that set.
 class StageLog {
@@ -21,6 +19,7 @@ class StageLog {
   // Parents precede their children. Times order only commands that did not know of each other, and
   // never decide the state.
   const std::vector<StageEntry>& get_entries() const { return entries_; }
+  std::vector<StageEntry> list_unsigned_entries() const;
   const StageEntry* find_entry(StageCommandId id) const;
   // The commands that no other supersedes, in ascending order of id.
   const std::vector<StageCommandId>& get_heads() const { return heads_; }
@@ -47,12 +46,14 @@ class StageLog {
   std::set<StageCommandId> yielded_ids_;
 };
 
+StageLog read_stage_log(const CommandLog& log, const StageName& stage);
 SharedStageLog make_stage_log(std::vector<StageEntry> entries);
 // Also for a null pointer.
 const StageLog& get_stage_log(const SharedStageLog& log);
 // Sets the log of stage, and the fields that follow from it. Without a command, stage keeps its
 // initial state.
 void apply_stage_commands(StageRecord& stage, std::vector<StageEntry> entries);
+void apply_stage_commands(StageRecord& stage, const CommandLog& log);
 
 // For the control node that appends entry, in one transaction with the read of log. Fails with
 // Conflict unless entry supersedes every head, which a stalled request does not.

@@ -152,7 +152,7 @@ TEST(StageLog, ABackupOffersNoTrailingLiveCommand) {
 }
 
 TEST(StageLog, AMalformedCommandIsAHold) {
-  const StageEntry entry = parse_stage_entry({{7, 1}, {.payload = "malformed"}});
+  const StageEntry entry = parse_stage_entry({{7, 1}, {{.payload = "malformed"}}});
   EXPECT_EQ(entry.command.state, Hold);
   EXPECT_FALSE(entry.has_exact_time());
 }
