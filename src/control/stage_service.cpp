@@ -106,11 +106,13 @@ Task<Result<std::string>> StageService::put_stage(std::string body) {
     if (stage.is_removed || !stage.log.pointer) {
       StageEntry entry = make_entry(stage, stage.is_removed ? added.state : stage.state, *time);
       entry.command.kind = StageCommandKind::Addition;
+      if (!stage.is_removed) entry.command.time.lower_bound = {};  // It withholds no frame.
       commands.push_back(make_command(stage.name, entry));
     }
-    // A node that has these settings but no state command stays off air.
+    // A node that has the settings of a new stage but not its state stays off air.
     StageRecord settings = added;
-    settings.state = StageState::Hold;
+    settings.state =
+        stage.is_removed ? StageState::Hold : find_stage_settings(log, added.name)->state;
     commands.push_back(make_settings_command(log, settings, get_record_time()));
     return commands;
   };

@@ -126,6 +126,7 @@ void DashboardServer::add_data_route(const std::string& path, DashboardAccess ac
 }
 
 Task<Result<std::string>> DashboardServer::produce_status(std::string /*body*/) {
+  last_status_["server_time_seconds"] = get_unix_time_seconds();
   co_return dump_json(last_status_);
 }
 
@@ -140,6 +141,11 @@ Task<Result<std::string>> DashboardServer::change_stage_state(std::string body) 
     if (json.contains("expected_change_time")) {
       condition = StageCondition{json["expected_change_time"].get<ClusterTime>(),
                                  json.value("allows_same_show", false)};
+      if (json.contains("deadline_seconds")) {
+        const double remaining_s = json["deadline_seconds"].get<double>() - get_unix_time_seconds();
+        condition->deadline =
+            get_monotonic_time() + from_seconds(std::clamp(remaining_s, 0.0, 60.0));
+      }
     }
     return std::tuple(json.at("name").get<StageName>(), json.at("state").get<StageState>(),
                       condition);

@@ -1,33 +1,40 @@
 #include "operator/stage_control.h"
 
+#include <algorithm>
+#include <array>
 #include <map>
 
 #include <fmt/format.h>
 
 #include "archive/stage_timeline.h"
 #include "cluster/topology.h"
-#include "control/control_routes.h"
 #include "control/json_types.h"
-#include "control/membership_view.h"
+#include "control/log/stage_log.h"
 #include "control/stage_record.h"
+#include "control/stage_routes.h"
 #include "operator/cluster_status.h"
+#include "operator/command_confirmation.h"
 #include "operator/membership_change.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
 namespace {
 
-constexpr Duration confirmation_interval = 50ms;
+constexpr Duration retry_interval = 100ms;
 // A node that was polling a dead control node hears of a change only after 3.5 s.
 constexpr Duration confirmation_timeout = 6s;
-constexpr Duration conflict_timeout = 10s;
+constexpr Duration storage_timeout = 10s;
+// A control node repeats its Live within this time after an older command has blocked it.
+constexpr Duration repetition_timeout = 1s;
+// Of each role, in the first round of requests for the cluster time.
+constexpr int max_time_source_count = 4;
 
-struct CommandTime {
-  ClusterTime time;
-  bool is_current = true;  // Otherwise the cluster time may be any later one.
+struct StoredCommand {
+  Membership membership;  // From before the command.
+  CommandId id;
 };
 
-// Fails for a control node, and for a node that is not synchronized yet.
+// Fails for a node that is not synchronized yet.
 Task<Result<ClusterTime>> fetch_node_time(HttpClient& client, NodeRecord node) {
   const Result<nlohmann::json> status = co_await fetch_node_status(client, node);
   VOXCAST_CO_RETURN_IF_ERROR(status);
@@ -37,138 +44,235 @@ Task<Result<ClusterTime>> fetch_node_time(HttpClient& client, NodeRecord node) {
   co_return ClusterTime(from_seconds(seconds->get<double>()));
 }
 
-// Returns a time during this call: going live then exposes no frame from before the command, and
-// withholds none from after it. If no node has one, returns a time after the last capture, or zero.
-Task<CommandTime> fetch_cluster_time(OperatorClient& client, const Membership& membership) {
-  std::vector<Task<Result<ClusterTime>>> requests;
-  for (const NodeRecord& node : membership.nodes)
-    requests.push_back(fetch_node_time(client.get_http_client(), node));
-  const auto times =
-      co_await gather_results(client.get_timer(), std::move(requests), first_answer_quorum);
-  ClusterTime latest_time;
-  for (const Result<ClusterTime>& time : times) {
-    if (time) latest_time = std::max(latest_time, *time);
+// Returns a time during this call, unless no node has one: going live then exposes no frame from
+// before the command, and withholds none from after it.
+Task<std::optional<ClusterTime>> fetch_cluster_time(OperatorClient& client,
+                                                    const Membership& membership) {
+  std::array<std::vector<NodeRecord>, 2> rounds;
+  std::map<Role, int> counts;
+  for (const NodeRecord& node : membership.nodes) {
+    if (node.role != Role::Control)
+      rounds[++counts[node.role] > max_time_source_count].push_back(node);
   }
-  if (latest_time != ClusterTime()) co_return CommandTime{latest_time};
-  const Result<std::string> body =
-      co_await client.call_control_node({control_routes::estimate_cluster_time});
-  const Result<ClusterTime> estimate = body ? parse_json_value<ClusterTime>(*body) : body.error();
-  co_return CommandTime{estimate ? *estimate : ClusterTime(), false};
+  std::optional<ClusterTime> latest_time;
+  for (const std::vector<NodeRecord>& nodes : rounds) {
+    if (latest_time || nodes.empty()) break;
+    std::vector<Task<Result<ClusterTime>>> requests;
+    requests.reserve(nodes.size());
+    for (const NodeRecord& node : nodes)
+      requests.push_back(fetch_node_time(client.get_http_client(), node));
+    const auto times =
+        co_await gather_results(client.get_timer(), std::move(requests), first_answer_quorum);
+    for (const Result<ClusterTime>& time : times) {
+      if (time) latest_time = std::max(latest_time, std::optional(*time));
+    }
+  }
+  co_return latest_time;
 }
 
-const StageRecord* find_record_or_tombstone(const Membership& membership, const StageName& name) {
-  for (const auto* stages : {&membership.stages, &membership.removed_stages}) {
-    const auto stage = std::ranges::find(*stages, name, &StageRecord::name);
-    if (stage != stages->end()) return &*stage;
+Task<Result<stage_routes::StageReading>> read_stage(OperatorClient& client, StageName name) {
+  co_return parse_fields<stage_routes::StageReading>(
+      co_await client.call_control_node({stage_routes::read_stage, std::move(name)}));
+}
+
+Error make_overtaken_error(const StageName& name, StageState state) {
+  return make_error(ErrorCode::Conflict,
+                    fmt::format("another command has changed stage {}; its state is now {}",
+                                quote_text(name), get_stage_state_name(state)));
+}
+
+// The archive assigns each interval to one show, and deletes it with that show.
+Task<ClusterTime> wait_for_live_time(OperatorClient& client, StageRecord stage, ClusterTime time) {
+  const ClusterTime live_time = find_earliest_live_time(stage, time);
+  if (live_time > time) co_await client.get_timer().sleep_for(live_time - time);
+  co_return live_time;
+}
+
+// A repeated off-air state is stored again, so that an earlier request to go live fails. A repeated
+// Live would withhold the frames in flight, so it is stored only if that has a purpose.
+bool needs_command(const StageRecord& stage, StageState state, std::optional<ClusterTime> time) {
+  const StageLog& log = get_stage_log(stage.log);
+  if (state != StageState::Live || stage.state != state || log.get_heads().size() != 1) return true;
+  // Another store's command would override an initial state, and only a command's author repeats
+  // it.
+  const StageEntry& entry = *log.find_command_in_force();
+  if (entry.command.kind != StageCommandKind::Change) return true;
+  return time ? stage.state_change_time > *time + max_command_lead : !entry.has_exact_time();
+}
+
+bool meets_condition(const StageRecord& stage, const StageCondition& condition) {
+  if (!condition.allows_same_show) return stage.state_change_time == condition.expected_change_time;
+  return std::ranges::none_of(get_stage_log(stage.log).get_entries(), [&](const StageEntry& entry) {
+    const ClusterTime time = entry.command.time.lower_bound;
+    return entry.command.state == StageState::Ended && time > condition.expected_change_time &&
+           time < stage.state_change_time;
+  });
+}
+
+// A request is repeated after a node has restored an earlier command, and to take a stage off air.
+// start_time is the control node's wall time at the first attempt.
+bool is_overtaken(const stage_routes::StageRequest& request, const StageRecord& stage,
+                  Duration start_time) {
+  const StageEntry* entry = get_stage_log(stage.log).find_command_in_force();
+  if (entry == nullptr || entry->is_live() || entry->command.state == request.state ||
+      std::ranges::count(request.parents, entry->id) > 0)
+    return false;
+  return entry->wall_time >= start_time ||
+         std::ranges::find_first_of(entry->parents, request.parents) != entry->parents.end();
+}
+
+// The answer to request may have been lost.
+const StageEntry* find_own_command(const stage_routes::StageRequest& request,
+                                   const StageRecord& stage) {
+  for (const StageEntry& entry : get_stage_log(stage.log).get_entries()) {
+    if (entry.parents == request.parents && entry.command.state == request.state &&
+        request.time == entry.command.time.time)
+      return &entry;
   }
   return nullptr;
 }
 
-// Returns the time of the stage's record or tombstone, or zero if it has neither.
-ClusterTime get_change_time(const Membership& membership, const StageName& name) {
-  const StageRecord* stage = find_record_or_tombstone(membership, name);
-  return stage != nullptr ? stage->state_change_time : ClusterTime();
-}
+// Gives a stage one new state. Each attempt has a new time, so a stalled one dates no show.
+class StateChange {
+ public:
+  StateChange(OperatorClient& client, StageName name, StageState state,
+              std::optional<StageCondition> condition)
+      : client_(client), request_{std::move(name), state}, condition_(condition) {}
 
-Error make_overtaken_error(const Membership& membership, const StageName& name) {
-  const StageRecord* stage = find_stage(membership, name);
-  return make_error(
-      ErrorCode::Conflict,
-      fmt::format("another command has changed stage {}; its state is now {}", quote_text(name),
-                  stage != nullptr ? get_stage_state_name(stage->state) : "removed"));
-}
-
-// Stores the state of stage, on condition that the stored one is still that of membership.
-Task<Status> put_stage(OperatorClient& client, const Membership& membership, StageRecord stage,
-                       CommandTime cluster_now) {
-  const StageRecord* current = find_stage(membership, stage.name);
-  ClusterTime expected_change_time = get_change_time(membership, stage.name);
-  // Such a time would be later than every change that follows.
-  if (current != nullptr && cluster_now.is_current &&
-      has_future_change_time(*current, cluster_now.time)) {
-    VOXCAST_CO_RETURN_IF_ERROR(
-        co_await commit_change(client, control_routes::reset_stage_time,
-                               format_membership_json(*current), [&](const Membership& stored) {
-                                 return std::ranges::count(stored.stages, *current) == 0;
-                               }));
-    expected_change_time = ClusterTime();
+  Task<Result<StoredCommand>> store_command() {
+    std::optional<Error> last_error;
+    while (true) {
+      Result<Membership> membership = co_await fetch_membership_with_retries(client_);
+      if (!membership && !last_error) co_return membership.error();
+      if (membership) {
+        const Result<CommandId> id = co_await attempt_change(*membership);
+        if (id) co_return StoredCommand{*std::move(membership), *id};
+        if (!may_retry_) co_return id.error();
+        last_error = id.error();
+      }
+      if (get_monotonic_time() >= start_time_ + storage_timeout) break;
+      co_await client_.get_timer().sleep_for(retry_interval);
+    }
+    if (last_error->code != ErrorCode::Unavailable) co_return *last_error;
+    co_return make_error(
+        ErrorCode::Unavailable,
+        "etcd did not confirm the change, which may still take effect: " + last_error->message);
   }
-  stage.state_change_time = std::max(expected_change_time + 1us, cluster_now.time);
-  // The archive assigns each interval to one show, and deletes it with that show.
-  const StageRecord* previous = find_record_or_tombstone(membership, stage.name);
-  if (previous != nullptr && stage.state == StageState::Live && cluster_now.is_current) {
-    const ClusterTime live_time = find_earliest_live_time(*previous, stage.state_change_time);
-    if (live_time > stage.state_change_time)
-      co_await client.get_timer().sleep_for(live_time - stage.state_change_time);
-    stage.state_change_time = live_time;
-  }
-  stage.has_estimated_time = !cluster_now.is_current;
-  stage.state_changes.clear();
-  const auto is_this_change = [&](const StageStateChange& change) {
-    return change.time == stage.state_change_time && change.state == stage.state;
-  };
-  const auto is_stored = [&](const Membership& stored) {
-    const StageRecord* record = find_stage(stored, stage.name);
-    return record != nullptr && std::ranges::any_of(list_state_changes(*record), is_this_change);
-  };
-  const std::string body = format_membership_json(StageStateRequest{stage, expected_change_time});
-  co_return co_await commit_change(client, control_routes::put_stage, body, is_stored);
-}
 
-// A node that does not know a stage yet is off air.
-std::vector<NodeName> list_nodes_in_other_state(const nlohmann::json& nodes,
-                                                const Membership& membership,
-                                                const StageRecord& expected) {
-  const std::map<NodeName, StageState> states = collect_node_states(expected.name, nodes);
-  const auto must_serve_stage = [&](const nlohmann::json& node, const NodeName& name) {
-    if (expected.state != StageState::Live || !node["is_ready"]) return false;
-    const Role role = node["role"];
-    return role == Role::Relay ||
-           (role == Role::Encoder &&
-            std::ranges::count(compute_assigned_stages(membership, name), expected.name) > 0);
-  };
-  std::vector<NodeName> names;
-  for (const nlohmann::json& node : nodes) {
-    const NodeName name = node["name"];
-    if (states.contains(name) ? states.at(name) != expected.state : must_serve_stage(node, name))
-      names.push_back(name);
+ private:
+  Task<Result<CommandId>> attempt_change(const Membership& membership) {
+    may_retry_ = false;
+    const StageRecord* stage = find_stage(membership, request_.stage);
+    if (stage == nullptr) {
+      co_return make_error(ErrorCode::NotFound,
+                           fmt::format("the cluster has no stage {}", quote_text(request_.stage)));
+    }
+    const StageLog& log = get_stage_log(stage->log);
+    if (control_start_time_) {
+      if (const StageEntry* entry = find_own_command(request_, *stage))
+        co_return CommandId{entry->id, 1};
+      if (is_overtaken(request_, *stage, *control_start_time_))
+        co_return make_overtaken_error(stage->name, stage->state);
+    }
+    const StageEntry* current = log.find_command_in_force();
+    const CommandId current_id{current != nullptr ? current->id : 0, current != nullptr};
+    const bool holds_live_stage =
+        request_.state == StageState::Hold && stage->state == StageState::Live;
+    if (condition_ && !meets_condition(*stage, *condition_) && !holds_live_stage) {
+      if (stage->state == request_.state) co_return current_id;
+      co_return make_overtaken_error(stage->name, stage->state);
+    }
+    std::optional<ClusterTime> time = co_await fetch_cluster_time(client_, membership);
+    if (!needs_command(*stage, request_.state, time)) co_return current_id;
+    if (time && request_.state == StageState::Live)
+      time = co_await wait_for_live_time(client_, *stage, *time);
+    co_return co_await send_request(log.get_heads(), time);
   }
-  return names;
-}
 
-// Returns the nodes' statuses once every reachable one applies the state of stage.
-Task<Result<nlohmann::json>> wait_for_nodes(OperatorClient& client, const Membership& membership,
-                                            const StageRecord& stage) {
+  Task<Result<CommandId>> send_request(std::vector<StageCommandId> parents,
+                                       std::optional<ClusterTime> time) {
+    const TimePoint expiry_time =
+        std::min({get_monotonic_time() + validity_, start_time_ + storage_timeout,
+                  condition_ ? condition_->deadline : no_timeout});
+    validity_ *= 2;  // A slow control node accepts a later attempt.
+    const auto reading = co_await read_stage(client_, request_.stage);
+    may_retry_ = true;
+    VOXCAST_CO_RETURN_IF_ERROR(reading);
+    const TimePoint now = get_monotonic_time();
+    if (!control_start_time_) control_start_time_ = reading->now.time - (now - start_time_);
+    if (request_.state == StageState::Live && condition_ && now >= condition_->deadline) {
+      may_retry_ = false;
+      co_return make_error(ErrorCode::Conflict, "the request to go live has missed its deadline");
+    }
+    request_.parents = std::move(parents);
+    request_.time = time;
+    request_.deadline = {reading->now.run_id, reading->now.time + (expiry_time - now)};
+    const Result<CommandId> id = parse_fields<CommandId>(co_await client_.call_control_node(
+        {stage_routes::change_state, serialize_fields(request_)}));
+    may_retry_ = !id && (id.error().code == ErrorCode::Conflict ||
+                         id.error().code == ErrorCode::Unavailable);
+    co_return id;
+  }
+
+  OperatorClient& client_;
+  stage_routes::StageRequest request_;
+  std::optional<StageCondition> condition_;
+  TimePoint start_time_ = get_monotonic_time();
+  std::optional<Duration> control_start_time_;  // start_time_ on the control node's wall clock.
+  Duration validity_ = max_startup_duration;    // Of the next request to go live.
+  bool may_retry_ = false;
+};
+
+// Returns the nodes that do not answer, once all others of nodes have the command.
+Task<Result<std::vector<NodeRecord>>> wait_for_nodes(OperatorClient& client,
+                                                     const Membership& membership,
+                                                     std::vector<NodeRecord> nodes, CommandId id) {
   const TimePoint deadline = get_monotonic_time() + confirmation_timeout;
-  while (true) {
-    const bool is_last_attempt = get_monotonic_time() >= deadline;
-    nlohmann::json nodes = co_await collect_node_statuses(client, membership.nodes);
-    const std::vector<NodeName> pending_nodes = list_nodes_in_other_state(nodes, membership, stage);
-    if (pending_nodes.empty()) co_return Result<nlohmann::json>(std::move(nodes));
-    if (const Result<Membership> stored = co_await client.fetch_membership()) {
-      const StageRecord* current = find_stage(*stored, stage.name);
-      if (get_change_time(*stored, stage.name) > get_change_time(membership, stage.name) &&
-          (current != nullptr ? current->state : StageState::Ended) != stage.state)
-        co_return make_overtaken_error(*stored, stage.name);
-    }
-    if (is_last_attempt) {
-      co_return make_error(
-          ErrorCode::Timeout,
-          fmt::format("the new state is stored, but these nodes do not apply it yet: {}",
-                      fmt::join(pending_nodes, ", ")));
-    }
-    co_await client.get_timer().sleep_for(confirmation_interval);
+  std::vector<NodeRecord> unreachable_nodes;
+  while (!nodes.empty() && get_monotonic_time() < deadline) {
+    Confirmation confirmation = co_await confirm_command(
+        client.get_http_client(), client.get_timer(), membership, std::move(nodes), id);
+    std::ranges::move(confirmation.unreachable_nodes, std::back_inserter(unreachable_nodes));
+    nodes = std::move(confirmation.pending_nodes);
   }
+  if (nodes.empty()) co_return unreachable_nodes;
+  std::vector<NodeName> names;
+  std::ranges::transform(nodes, std::back_inserter(names), &NodeRecord::name);
+  co_return make_error(
+      ErrorCode::Timeout,
+      fmt::format("the new state is stored, but these nodes do not apply it yet: {}",
+                  fmt::join(names, ", ")));
 }
 
-// An encoder and a relay that are partitioned off together can continue to serve viewers.
-Status check_no_unreachable_path(const nlohmann::json& nodes) {
+std::vector<NodeRecord> select_nodes(const Membership& membership, const auto& predicate) {
+  std::vector<NodeRecord> nodes;
+  std::ranges::copy_if(membership.nodes, std::back_inserter(nodes), predicate);
+  return nodes;
+}
+
+bool carries_media(const NodeRecord& node) {
+  return node.role == Role::Encoder || node.role == Role::Relay;
+}
+
+// An encoder and a relay that are partitioned off together can continue to serve viewers. An
+// encoder of another stage takes over only with a rig, which would pass the command on to it.
+Task<Status> check_no_unreachable_path(OperatorClient& client, const StoredCommand& command,
+                                       StageName name, std::vector<NodeRecord> unreachable_nodes) {
   std::map<Role, std::vector<NodeName>> names;
-  for (const nlohmann::json& node : nodes) {
-    if (!node["is_reachable"]) names[node["role"].get<Role>()].push_back(node["name"]);
+  for (const NodeRecord& node : unreachable_nodes) names[node.role].push_back(node.name);
+  if (!names.contains(Role::Encoder) || !names.contains(Role::Relay)) co_return Status();
+  const auto is_assigned = [&](const NodeName& encoder) {
+    return std::ranges::count(compute_assigned_stages(command.membership, encoder), name) > 0;
+  };
+  if (std::ranges::none_of(names[Role::Encoder], is_assigned)) {
+    const auto is_rig = [&](const NodeRecord& node) {
+      return node.role == Role::Rig && node.stage == name;
+    };
+    const auto unreachable_rigs = co_await wait_for_nodes(
+        client, command.membership, select_nodes(command.membership, is_rig), command.id);
+    if (unreachable_rigs && unreachable_rigs->empty()) co_return Status();
   }
-  if (!names.contains(Role::Encoder) || !names.contains(Role::Relay)) return {};
-  return make_error(
+  co_return make_error(
       ErrorCode::Unavailable,
       fmt::format(
           "the new state is stored, but {} and {} are unreachable. If they are running, their "
@@ -176,79 +280,24 @@ Status check_no_unreachable_path(const nlohmann::json& nodes) {
           fmt::join(names[Role::Encoder], ", "), fmt::join(names[Role::Relay], ", ")));
 }
 
-// A repeated off-air state is stored again, so that an earlier request to go live fails. A repeated
-// Live would withhold the frames in flight, so it is stored only if a node has another state, as
-// after a loss or rollback of etcd, if it is the initial state, which any restored change outranks,
-// or if no node can confirm a state that has an estimated time.
-Task<bool> needs_state_change(OperatorClient& client, const Membership& membership,
-                              const StageRecord& stage, StageState state) {
-  if (state != StageState::Live || stage.state != state || stage.state_change_time == ClusterTime())
-    co_return true;
-  const nlohmann::json nodes = co_await collect_node_statuses(client, membership.nodes);
-  const auto node_states = collect_node_states(stage.name, nodes);
-  if (node_states.empty()) co_return stage.has_estimated_time;
-  co_return std::ranges::any_of(node_states,
-                                [&](const auto& entry) { return entry.second != state; });
-}
-
-bool meets_condition(const StageRecord& stage, const StageCondition& condition) {
-  if (!condition.allows_same_show) return stage.state_change_time == condition.expected_change_time;
-  return std::ranges::none_of(list_state_changes(stage), [&](const StageStateChange& change) {
-    return change.state == StageState::Ended && change.time > condition.expected_change_time &&
-           change.time < stage.state_change_time;
-  });
-}
-
-// Returns the membership that the change was based on, with the new state.
-Task<Result<Membership>> store_stage_state(OperatorClient& client, StageName name, StageState state,
-                                           std::optional<StageCondition> condition) {
-  const TimePoint start_time = get_monotonic_time();
-  Result<Membership> membership = co_await fetch_membership_with_retries(client);
-  VOXCAST_CO_RETURN_IF_ERROR(membership);
+// A node that has the command may also have returned another one to the store.
+Task<Status> check_state_in_force(OperatorClient& client, StageName name, StageState state) {
+  const TimePoint deadline = get_monotonic_time() + repetition_timeout;
   while (true) {
-    const auto current = std::ranges::find(membership->stages, name, &StageRecord::name);
-    if (current == membership->stages.end())
-      co_return make_error(ErrorCode::NotFound,
-                           fmt::format("the cluster has no stage {}", quote_text(name)));
-    const bool holds_live_stage = state == StageState::Hold && current->state == StageState::Live;
-    if (condition && !meets_condition(*current, *condition) && !holds_live_stage) {
-      if (current->state == state) co_return membership;
-      co_return make_overtaken_error(*membership, name);
-    }
-    const bool is_needed = co_await needs_state_change(client, *membership, *current, state);
-    if (!is_needed) co_return membership;
-    StageRecord stage = *current;
-    stage.state = state;
-    const CommandTime cluster_now = co_await fetch_cluster_time(client, *membership);
-    const ClusterTime cluster_start_time = cluster_now.time - (get_monotonic_time() - start_time);
-    const Status status = co_await put_stage(client, *membership, stage, cluster_now);
-    current->state = state;
-    if (status) co_return membership;
-    if (status.error().code != ErrorCode::Conflict) co_return status.error();
-
-    membership = co_await fetch_membership_with_retries(client);
-    VOXCAST_CO_RETURN_IF_ERROR(membership);
-    // The command is repeated after a change of the settings, after a node has restored an earlier
-    // change, and to take a stage off air.
-    const StageRecord* other = find_stage(*membership, name);
-    if (other != nullptr && other->state != state && other->state != StageState::Live &&
-        other->state_change_time > std::max(stage.state_change_time, cluster_start_time))
-      co_return make_overtaken_error(*membership, name);
-    if (get_monotonic_time() >= start_time + conflict_timeout) co_return status.error();
+    auto reading = co_await read_stage(client, name);
+    if (!reading) co_return Status();
+    const StageLog log(std::move(reading->entries));
+    const StageEntry* entry = log.find_command_in_force();
+    if (entry == nullptr || entry->command.state == state) co_return Status();
+    if (log.find_blocked_live_command() == nullptr || get_monotonic_time() >= deadline)
+      co_return make_overtaken_error(name, entry->command.state);
+    co_await client.get_timer().sleep_for(retry_interval);
   }
-}
-
-Task<Status> confirm_stage_state(OperatorClient& client, const Membership& membership,
-                                 StageName name) {
-  const StageRecord& stage = *find_stage(membership, name);
-  const Result<nlohmann::json> nodes = co_await wait_for_nodes(client, membership, stage);
-  VOXCAST_CO_RETURN_IF_ERROR(nodes);
-  co_return stage.state == StageState::Live ? Status() : check_no_unreachable_path(*nodes);
 }
 
 Task<Status> commit_stage_removal(OperatorClient& client, StageName name) {
   co_return co_await commit_change(
-      client, control_routes::remove_stage, name,
+      client, stage_routes::remove_stage, name,
       [&](const Membership& stored) { return find_stage(stored, name) == nullptr; });
 }
 
@@ -256,9 +305,15 @@ Task<Status> commit_stage_removal(OperatorClient& client, StageName name) {
 
 Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state,
                              std::optional<StageCondition> condition) {
-  const Result<Membership> membership = co_await store_stage_state(client, name, state, condition);
-  VOXCAST_CO_RETURN_IF_ERROR(membership);
-  co_return co_await confirm_stage_state(client, *membership, name);
+  StateChange change(client, name, state, condition);
+  const Result<StoredCommand> command = co_await change.store_command();
+  VOXCAST_CO_RETURN_IF_ERROR(command);
+  const auto unreachable_nodes = co_await wait_for_nodes(
+      client, command->membership, select_nodes(command->membership, carries_media), command->id);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await check_state_in_force(client, name, state));
+  VOXCAST_CO_RETURN_IF_ERROR(unreachable_nodes);
+  if (state == StageState::Live) co_return Status();
+  co_return co_await check_no_unreachable_path(client, *command, name, *unreachable_nodes);
 }
 
 Task<Status> remove_stage(OperatorClient& client, StageName name) {
@@ -272,30 +327,33 @@ Task<Status> remove_stage(OperatorClient& client, StageName name) {
 
 Task<Status> apply_stage_settings(OperatorClient& client, StageRecord stage) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_stage_name(stage.name));
-  Result<Membership> membership = co_await fetch_membership_with_retries(client);
+  const Result<Membership> membership = co_await fetch_membership_with_retries(client);
   VOXCAST_CO_RETURN_IF_ERROR(membership);
-  const StageRecord* current = find_stage(*membership, stage.name);
-  const CommandTime cluster_now = co_await fetch_cluster_time(client, *membership);
-  if (current != nullptr) {
-    // Equal settings are dated too, or a node could restore earlier ones to a rebuilt etcd.
-    stage.settings_change_time = cluster_now.time;
-    stage.has_estimated_time = !cluster_now.is_current;
-    const auto is_stored = [&](const Membership& stored) {
-      const StageRecord* record = find_stage(stored, stage.name);
-      return record != nullptr && has_same_settings(*record, stage);
-    };
-    const TimePoint deadline = get_monotonic_time() + conflict_timeout;
-    while (true) {
-      const Status status = co_await commit_change(client, control_routes::put_stage_settings,
-                                                   format_membership_json(stage), is_stored);
-      if (status || status.error().code != ErrorCode::Conflict || get_monotonic_time() >= deadline)
-        co_return status;
-    }
+  std::optional<ClusterTime> time = co_await fetch_cluster_time(client, *membership);
+  const auto removed =
+      std::ranges::find(membership->removed_stages, stage.name, &StageRecord::name);
+  if (time && removed != membership->removed_stages.end() && stage.state == StageState::Live)
+    time = co_await wait_for_live_time(client, *removed, *time);
+  stage.log = {};
+  const HttpCall call{stage_routes::put_stage, fmt::format("[{},{}]", format_membership_json(stage),
+                                                           time ? dump_json(*time) : "null")};
+  // Equal settings are stored too, or a node could restore earlier ones to a rebuilt etcd.
+  const TimePoint deadline = get_monotonic_time() + storage_timeout;
+  Result<std::string> answer = co_await client.call_control_node(call);
+  while (!answer && answer.error().code == ErrorCode::Unavailable &&
+         get_monotonic_time() < deadline) {
+    co_await client.get_timer().sleep_for(retry_interval);
+    answer = co_await client.call_control_node(call);
   }
-  VOXCAST_CO_RETURN_IF_ERROR(co_await put_stage(client, *membership, stage, cluster_now));
-  std::vector<StageRecord>& stages = membership->stages;
-  stages.insert(std::ranges::lower_bound(stages, stage.name, {}, &StageRecord::name), stage);
-  VOXCAST_CO_RETURN_IF_ERROR(co_await wait_for_nodes(client, *membership, stage));
+  const auto ids = parse_fields<std::vector<CommandId>>(answer);
+  VOXCAST_CO_RETURN_IF_ERROR(ids);
+  if (find_stage(*membership, stage.name) != nullptr) co_return Status();
+  std::vector<NodeRecord> nodes = select_nodes(*membership, carries_media);
+  for (const CommandId id : *ids) {
+    const auto unreachable_nodes = co_await wait_for_nodes(client, *membership, nodes, id);
+    VOXCAST_CO_RETURN_IF_ERROR(unreachable_nodes);
+    for (const NodeRecord& node : *unreachable_nodes) std::erase(nodes, node);
+  }
   co_return Status();
 }
 
@@ -309,9 +367,8 @@ Task<Status> apply_configured_membership(OperatorClient& client) {
   }
   for (const StageRecord& stage : current->stages) {
     if (find_stage(configured, stage.name) != nullptr) continue;
-    // A removal alone is dated directly after the last change, which precedes the recording.
-    VOXCAST_CO_RETURN_IF_ERROR(
-        co_await store_stage_state(client, stage.name, StageState::Ended, std::nullopt));
+    StateChange end(client, stage.name, StageState::Ended, std::nullopt);
+    VOXCAST_CO_RETURN_IF_ERROR(co_await end.store_command());
     VOXCAST_CO_RETURN_IF_ERROR(co_await commit_stage_removal(client, stage.name));
   }
   for (const StageRecord& stage : configured.stages) {

@@ -7,12 +7,13 @@ namespace voxcast {
 // The state that the author of a command has seen.
 struct StageCondition {
   ClusterTime expected_change_time;
-  bool allows_same_show = false;  // Later changes count only if they follow a later end.
+  bool allows_same_show = false;    // Later changes count only if they follow a later end.
+  TimePoint deadline = no_timeout;  // For going live.
 };
 
-// Returns once every reachable encoder and relay of the stage applies the new state.
-// Fails with Conflict if another command overtakes it, or if the stage is in another state and
-// does not meet condition. A live stage can always be held.
+// Returns once every reachable encoder and relay has the command. Fails with Conflict if another
+// command overtakes it, or if the stage is in another state and does not meet condition. A live
+// stage can always be held.
 Task<Status> set_stage_state(OperatorClient& client, StageName name, StageState state,
                              std::optional<StageCondition> condition = std::nullopt);
 

@@ -2,6 +2,8 @@ export type Severity = "info" | "warning" | "critical";
 
 /** The parts of `voxcast status --json` that the dashboard shows, and the server's history. */
 export interface ClusterStatus {
+  /** The Unix time of the dashboard server when it answered. */
+  server_time_seconds: number;
   alarms: { severity: Severity; message: string; advice: string }[];
   /** Newest first. */
   events: { time_seconds: number; severity: Severity; message: string }[];

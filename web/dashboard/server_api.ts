@@ -4,6 +4,11 @@ import type { ClusterStatus } from "./cluster_status";
 const READ_TIMEOUT_MS = 2500;
 /** The server waits for etcd, and then for every node. */
 const CHANGE_TIMEOUT_MS = 60_000;
+/** A request to go live that is stalled for longer must not put the stage on air. */
+const CHANGE_VALIDITY_SECONDS = 10;
+
+/** The server's clock minus `performance.now()`, in seconds, as of the last status. */
+let serverClockOffset = 0;
 
 /** The server's own explanation of a refusal. */
 class ServerError extends Error {}
@@ -21,7 +26,10 @@ async function callServer(path: string, body: string, timeoutMs: number): Promis
 }
 
 export async function fetchStatus(): Promise<ClusterStatus> {
-  return (await (await callServer("/api/status", "", READ_TIMEOUT_MS)).json()) as ClusterStatus;
+  const response = await callServer("/api/status", "", READ_TIMEOUT_MS);
+  const status = (await response.json()) as ClusterStatus;
+  serverClockOffset = status.server_time_seconds - performance.now() / 1000;
+  return status;
 }
 
 export async function fetchPreview(stageName: string): Promise<Blob> {
@@ -43,6 +51,7 @@ export async function setStageState(
     state,
     expected_change_time: expectedChangeTime,
     allows_same_show: allowsSameShow,
+    deadline_seconds: serverClockOffset + performance.now() / 1000 + CHANGE_VALIDITY_SECONDS,
   });
   await callServer("/api/stage", body, CHANGE_TIMEOUT_MS);
 }

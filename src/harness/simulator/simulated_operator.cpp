@@ -1,7 +1,6 @@
 #include "harness/simulator/simulated_operator.h"
 
-#include "cluster/topology.h"
-#include "control/control_routes.h"
+#include "control/log/stage_log.h"
 #include "harness/simulator/roles/role_process.h"
 
 namespace voxcast::simulation {
@@ -24,8 +23,7 @@ SimulatedOperator::SimulatedOperator(Kernel& kernel, Fabric& fabric,
       endpoint_(fabric, machine_, {.name = "operator", .role = Role::Operator}),
       control_addresses_(
           get_node_addresses(fabric.plan, fabric.plan.get_node_indices(Role::Control))),
-      stage_(*find_stage(cluster.get_nodes().front()->environment.initial_membership,
-                         fabric.plan.stages.front().name)) {
+      stage_(fabric.plan.stages.front().name) {
   endpoint_.start_process(std::make_unique<Process>(endpoint_));
   for (const EventOccurrence& event : fabric.plan.events) {
     if (event.spec.kind != EventKind::StageHold) continue;
@@ -51,40 +49,55 @@ void SimulatedOperator::advance_command(RunTime now) {
   } else if (is_applied(state)) {
     (state == StageState::Live ? holds_.back().interval.end : holds_.back().confirmed.begin) = now;
     commands_.pop_front();
-    request_body_.clear();
     is_stored_ = false;
   }
 }
 
 void SimulatedOperator::send_request(StageState state) {
-  if (request_body_.empty()) {
-    std::optional<ClusterTime> cluster_now;
-    for (const auto& node : cluster_.get_nodes()) {
-      if (const RoleProcess* process = find_role_process(*node))
-        cluster_now = std::max(cluster_now, process->find_cluster_time());
-    }
-    if (!cluster_now) return;
-    const ClusterTime expected_change_time = stage_.state_change_time;
-    stage_.state = state;
-    stage_.state_change_time = std::max(expected_change_time + 1us, *cluster_now);
-    request_body_ = format_membership_json(StageStateRequest{stage_, expected_change_time});
+  std::optional<ClusterTime> cluster_now;
+  for (const auto& node : cluster_.get_nodes()) {
+    if (const RoleProcess* process = find_role_process(*node))
+      cluster_now = std::max(cluster_now, process->find_cluster_time());
   }
   is_request_pending_ = true;
-  endpoint_.get_process()->http.send_request(
-      control_addresses_[request_count_++ % control_addresses_.size()], Role::Control,
-      {.method = "POST", .target = control_routes::put_stage, .body = request_body_},
-      request_timeout, [this](TimePoint, const Result<HttpResponse>& response) {
-        is_request_pending_ = false;
-        is_stored_ = response && response->status == 200;
-      });
+  call_control_node(stage_routes::read_stage, stage_, [=, this](const Result<std::string>& body) {
+    auto reading = parse_fields<stage_routes::StageReading>(body);
+    is_request_pending_ = reading.has_value();
+    if (!reading) return;
+    const stage_routes::StageRequest request{
+        stage_,
+        state,
+        StageLog(std::move(reading->entries)).get_heads(),
+        cluster_now,
+        {reading->now.run_id, reading->now.time + request_timeout}};
+    call_control_node(stage_routes::change_state, serialize_fields(request),
+                      [this](const Result<std::string>& answer) {
+                        is_request_pending_ = false;
+                        is_stored_ = answer.has_value();
+                      });
+  });
   machine_.update_alarm();
+}
+
+void SimulatedOperator::call_control_node(const char* target, std::string body,
+                                          std::function<void(Result<std::string>)> handle_answer) {
+  endpoint_.get_process()->http.send_request(
+      control_addresses_[failure_count_ % control_addresses_.size()], Role::Control,
+      {.method = "POST", .target = target, .body = std::move(body)}, request_timeout,
+      [this, handle_answer = std::move(handle_answer)](TimePoint,
+                                                       const Result<HttpResponse>& response) {
+        if (response && response->status == 200) return handle_answer(response->body);
+        ++failure_count_;
+        handle_answer(
+            make_error(ErrorCode::Unavailable, "the control node has refused the request"));
+      });
 }
 
 // A node that does not run the stage is off air.
 bool SimulatedOperator::is_applied(StageState state) const {
   return std::ranges::all_of(cluster_.get_nodes(), [&](const auto& node) {
     const RoleProcess* process = find_role_process(*node);
-    return process == nullptr || process->find_stage_state(stage_.name).value_or(state) == state;
+    return process == nullptr || process->find_stage_state(stage_).value_or(state) == state;
   });
 }
 

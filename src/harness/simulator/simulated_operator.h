@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "control/stage_routes.h"
 #include "harness/simulator/simulated_cluster.h"
 
 namespace voxcast::simulation {
@@ -26,17 +27,18 @@ class SimulatedOperator {
   };
 
   void send_request(StageState state);
+  void call_control_node(const char* target, std::string body,
+                         std::function<void(Result<std::string>)> handle_answer);
   bool is_applied(StageState state) const;
 
   const SimulatedCluster& cluster_;
   Machine machine_;
   Endpoint endpoint_;
   std::vector<Address> control_addresses_;
-  StageRecord stage_;
+  StageName stage_;
   std::deque<Command> commands_;
   RunTime poll_time_{};
-  std::string request_body_;  // Of the first command, once it is dated.
-  std::size_t request_count_ = 0;
+  std::size_t failure_count_ = 0;  // Selects the control node.
   bool is_request_pending_ = false;
   bool is_stored_ = false;
   std::vector<HoldRecord> holds_;

@@ -1,53 +1,56 @@
 #include "relay/viewers/stage_proof.h"
 
+#include "control/log/stage_log.h"
+
 namespace voxcast {
 namespace {
 
-// Maximum age of a proof's issue_time. A relay that restarted with an empty disk has no change_time
-// by which to reject an old proof.
+// A viewer cannot keep a command that the cluster has lost, and present it later.
 constexpr Duration proof_lifetime = 3s;
+// With the relay's token, a longer command would not fit a datagram.
+constexpr std::size_t max_entry_size = 950;
 
 struct ProofPayload {
   static constexpr MessageType type = MessageType::StageProof;
   StageName stage;
-  StageStateVersion state;
+  StageCommandId command_id = 0;
   ClusterTime issue_time;
-  static auto get_fields(auto& self) { return std::tie(self.stage, self.state, self.issue_time); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.stage, self.command_id, self.issue_time);
+  }
 };
 
-// The format of StageProof::token. The signature is too long to be encoded within relay_token.
+// The format of StageProof::token. The command is too long to be encoded within relay_token.
 struct ProofEnvelope {
-  static constexpr MessageType type = MessageType::StageProof;
-  std::string signature;
+  StageEntry entry;
   std::string relay_token;
-  static auto get_fields(auto& self) { return std::tie(self.signature, self.relay_token); }
+  static auto get_fields(auto& self) { return std::tie(self.entry, self.relay_token); }
 };
 
 }  // namespace
 
 StageProof issue_stage_proof(const AccessVerifier& verifier, ClusterTime cluster_now,
                              const ShardStage& stage) {
-  const ProofEnvelope envelope{stage.state.signature.bytes,
-                               verifier.issue_stage_proof(serialize_message(
-                                   ProofPayload{stage.name, stage.state, cluster_now}))};
-  return {std::string(as_string_view(serialize_message(envelope)))};
+  const StageEntry* entry = get_stage_log(stage.state.log).find_command_in_force();
+  if (entry == nullptr || serialize_fields(*entry).size() > max_entry_size) return {};
+  const Bytes payload = serialize_message(ProofPayload{stage.name, entry->id, cluster_now});
+  return {serialize_fields(ProofEnvelope{*entry, verifier.issue_stage_proof(payload)})};
 }
 
-std::optional<StageStateVersion> read_later_state(const AccessVerifier& verifier,
-                                                  ClusterTime cluster_now, const ShardStage& stage,
-                                                  const StageProof& proof) {
-  const auto envelope = parse_message<ProofEnvelope>(as_byte_span(proof.token));
-  if (!envelope) return std::nullopt;
+std::optional<CommandBatch> read_unknown_command(const AccessVerifier& verifier,
+                                                 ClusterTime cluster_now, const ShardStage& stage,
+                                                 const StageProof& proof) {
+  const auto envelope = parse_fields<ProofEnvelope>(proof.token);
+  if (!envelope || get_stage_log(stage.state.log).find_entry(envelope->entry.id) != nullptr)
+    return std::nullopt;
   const Result<std::string> bytes = verifier.verify_stage_proof(envelope->relay_token);
   if (!bytes) return std::nullopt;
-  auto payload = parse_message<ProofPayload>(as_byte_span(*bytes));
-  if (!payload || payload->stage != stage.name ||
-      std::chrono::abs(cluster_now - payload->issue_time) > proof_lifetime ||
-      payload->state.change_time <= stage.state.change_time) {
+  const auto payload = parse_message<ProofPayload>(as_byte_span(*bytes));
+  if (!payload || payload->stage != stage.name || payload->command_id != envelope->entry.id ||
+      std::chrono::abs(cluster_now - payload->issue_time) > proof_lifetime) {
     return std::nullopt;
   }
-  payload->state.signature = {envelope->signature};
-  return payload->state;
+  return make_stage_batch(stage.name, envelope->entry);
 }
 
 }  // namespace voxcast
