@@ -77,8 +77,8 @@ struct StageRecord {
 // One node's view of the cluster. Views may differ, be stale and list dead nodes: liveness is
 // judged from the frames that arrive, never from this list.
 struct Membership {
-  std::vector<NodeRecord> nodes;             // Sorted by name.
-  std::vector<StageRecord> stages;           // Sorted by name.
+  std::vector<NodeRecord> nodes;    // Sorted by name.
+  std::vector<StageRecord> stages;  // Sorted by name.
   // Tombstones, sorted by name. A MembershipSnapshot holds them in stages instead.
   std::vector<StageRecord> removed_stages;
   bool operator==(const Membership&) const = default;

@@ -53,8 +53,7 @@ ControlService::ControlService(KeyValueStore& store, ControlServiceOptions optio
       view_(log_store_.get_log(), {}),
       log_server_(log_store_, timer_),
       importer_(log_store_, store, options_.signer),
-      stage_service_(log_store_, store, options_.get_wall_time, options_.configuration.stages,
-                     options_.seed + 1) {
+      stage_service_(log_store_, store, options_.get_wall_time, options_.seed + 1) {
   const auto count_control_nodes = [this] {
     return std::ranges::count(get_membership().nodes, Role::Control, &NodeRecord::role);
   };
@@ -126,7 +125,8 @@ Task<Result<std::string>> ControlService::serve_request(HttpRequest request) {
   if (StageService::handles_target(target))
     co_return co_await stage_service_.serve_request(std::move(request));
   if (target == control_routes::import_snapshot) {
-    const Result<std::size_t> refused_count = co_await importer_.import_snapshot(std::move(request));
+    const Result<std::size_t> refused_count =
+        co_await importer_.import_snapshot(std::move(request));
     VOXCAST_CO_RETURN_IF_ERROR(refused_count);
     co_return serialize_fields(*refused_count);
   }
@@ -146,7 +146,8 @@ Task<Result<std::string>> ControlService::poll_log(HttpRequest request) {
         co_await importer_.accepts_unsigned_records(request.peer_role, request.peer_name);
     VOXCAST_CO_RETURN_IF_ERROR(is_trusted);
     const Status status = co_await log_store_.store_batches(
-        std::exchange(poll->batches, {}), *is_trusted ? BatchTrust::Trusted : BatchTrust::Untrusted);
+        std::exchange(poll->batches, {}),
+        *is_trusted ? BatchTrust::Trusted : BatchTrust::Untrusted);
     // A batch that is invalid counts as absent.
     if (!status && status.error().code == ErrorCode::Unavailable) co_return status.error();
   }

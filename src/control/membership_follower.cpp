@@ -118,8 +118,9 @@ void MembershipFollower::update_membership() {
 
 void MembershipFollower::update_position() {
   const NodeRecord& own_record = options_.own_record;
-  LogReplica::Position position{.relay_order = compute_source_order(view_.get_membership(), own_record),
-                                .digest = get_log().get_digest()};
+  LogReplica::Position position{
+      .relay_order = compute_source_order(view_.get_membership(), own_record),
+      .digest = get_log().get_digest()};
   const std::vector<NodeRecord>& nodes = view_.get_membership().nodes;
   const auto node = std::ranges::lower_bound(nodes, own_record.name, {}, &NodeRecord::name);
   if (is_confirmed_ && node != nodes.end() && node->name == own_record.name)
@@ -251,7 +252,9 @@ Task<Result<std::string>> MembershipFollower::await_command(std::string body) {
            replica_.get_position().digest == get_log().get_digest();
   };
   std::ignore = co_await wait_until(
-      [&] { return get_log().contains_command(*id) && has_subtree() && !replica_.is_catching_up(); },
+      [&] {
+        return get_log().contains_command(*id) && has_subtree() && !replica_.is_catching_up();
+      },
       control_routes::max_await_duration);
   if (!get_log().contains_command(*id))
     co_return make_error(ErrorCode::NotFound, "the command has not reached this node");
@@ -309,10 +312,12 @@ Task<Status> MembershipFollower::read_peer_log(NodeRecord peer,
   LogPoller poller(replica_, peer.role,
                    [&](HttpCall call) { return call_node(client_, peer, std::move(call)); });
   while (true) {
-    const Result<LogPollResponse> response = co_await poller.synchronize_log(false, transfer_timeout);
-    const Status status = response && response->is_confirmed
-                              ? Status()
-                              : make_error(ErrorCode::Unavailable, peer.name + " has not read etcd");
+    const Result<LogPollResponse> response =
+        co_await poller.synchronize_log(false, transfer_timeout);
+    const Status status =
+        response && response->is_confirmed
+            ? Status()
+            : make_error(ErrorCode::Unavailable, peer.name + " has not read etcd");
     timer_.start_timer(0us, [=](TimePoint now, const Error&) { report(now, status); });
     if (response || is_confirmed_) co_return Status();
     co_await timer_.sleep_for(2 * retry_interval);

@@ -8,7 +8,7 @@
 namespace voxcast {
 
 struct MembershipSnapshot {
-  std::string store_id;  // Random for each etcd cluster. Empty in a node's own snapshot.
+  std::string store_id;       // Random for each etcd cluster. Empty in a node's own snapshot.
   std::int64_t revision = 0;  // Increases with each change in one process.
   Membership membership;
   // The wall time in microseconds of each registration and removal of a node; a configured node has

@@ -119,7 +119,8 @@ Status LogFiles::File::drop_covered_batches(std::span<const CommandId> first_ids
   if (records.size() == size) return {};
   // A new file frees the reserve of the old one, which a nearly full disk may not return.
   std::error_code error;
-  if (std::filesystem::space(path, error).available < 2 * (records.size() + reserve_size)) return {};
+  if (std::filesystem::space(path, error).available < 2 * (records.size() + reserve_size))
+    return {};
   const Status status = write_file(path, as_byte_span(records));
   // A failure may follow the rename.
   if (!status && std::filesystem::file_size(path, error) != records.size()) return status;
@@ -181,7 +182,8 @@ void LogFiles::append_batch(const CommandBatch& batch) {
     }
     // The compaction would take the new batch for one of a covered run.
     if (pending_first_ids_ && is_batch_covered(batch, *pending_first_ids_)) {
-      const auto position = std::ranges::lower_bound(*pending_first_ids_, CommandId{batch.first_id.run, 0});
+      const auto position =
+          std::ranges::lower_bound(*pending_first_ids_, CommandId{batch.first_id.run, 0});
       pending_first_ids_->insert(position, batch.first_id);
     }
     has_pending_work_ = true;

@@ -76,9 +76,7 @@ RoleHost::RoleHost(NodeProcess& process)
   process_.get_loop().add_state_machine(follower_);
 }
 
-RoleHost::~RoleHost() {
-  process_.get_loop().remove_state_machine(follower_);
-}
+RoleHost::~RoleHost() { process_.get_loop().remove_state_machine(follower_); }
 
 void RoleHost::run_callbacks(const RoleCallbacks& role) {
   role_ = &role;

@@ -30,7 +30,8 @@ struct GroupQuery {
   Task<Status> fetch_group(std::vector<std::size_t> indices) {
     std::vector<GroupMember> members;
     members.reserve(indices.size());
-    for (const std::size_t index : indices) members.push_back({nodes[index].name, nodes[index].address});
+    for (const std::size_t index : indices)
+      members.push_back({nodes[index].name, nodes[index].address});
     const HttpCall call{group_status_route, serialize_fields(members), timeout};
     auto answers = parse_fields<std::vector<std::optional<std::string>>>(
         co_await call_node(client, nodes[indices.front()], call));
@@ -55,13 +56,14 @@ struct GroupQuery {
 
 }  // namespace
 
-Task<Result<std::string>> serve_group_status(HttpClient& client, TaskTimer& timer, std::string body) {
+Task<Result<std::string>> serve_group_status(HttpClient& client, TaskTimer& timer,
+                                             std::string body) {
   const auto members = parse_fields<std::vector<GroupMember>>(std::move(body));
   VOXCAST_CO_RETURN_IF_ERROR(members);
   if (members->size() > max_status_group_size) {
     co_return make_error(ErrorCode::InvalidInput,
-                         "the group has " + std::to_string(members->size()) + " members; expected at most " +
-                             std::to_string(max_status_group_size));
+                         "the group has " + std::to_string(members->size()) +
+                             " members; expected at most " + std::to_string(max_status_group_size));
   }
   std::vector<Task<Result<std::string>>> calls;
   for (const GroupMember& member : *members) {
@@ -77,8 +79,8 @@ Task<Result<std::string>> serve_group_status(HttpClient& client, TaskTimer& time
 Task<Statuses> fetch_statuses(HttpClient& client, TaskTimer& timer, std::vector<NodeRecord> nodes,
                               Duration timeout) {
   GroupQuery query{client, timer, nodes, timeout};
-  const bool uses_groups =
-      std::cmp_greater(std::ranges::count(nodes, Role::Relay, &NodeRecord::role), max_status_group_size);
+  const bool uses_groups = std::cmp_greater(
+      std::ranges::count(nodes, Role::Relay, &NodeRecord::role), max_status_group_size);
   std::vector<Task<Status>> fetches;
   std::map<std::string, std::vector<std::size_t>> groups_by_region;
   for (std::size_t index = 0; index < nodes.size(); ++index) {

@@ -13,7 +13,8 @@ inline constexpr const char* member_status_route = "/group/member-status";
 inline constexpr std::size_t max_status_group_size = 32;
 
 // Answers group_status_route.
-Task<Result<std::string>> serve_group_status(HttpClient& client, TaskTimer& timer, std::string body);
+Task<Result<std::string>> serve_group_status(HttpClient& client, TaskTimer& timer,
+                                             std::string body);
 
 // Returns the body of status_route from each of nodes. A node that no group answers for is asked
 // directly, so a dead relay costs time, but no other relay's status.

@@ -60,7 +60,8 @@ Task<Confirmation> confirm_command(HttpClient& client, TaskTimer& timer,
   Confirmation confirmation;
   for (const NodeRecord& node : nodes) {
     if (confirmed_names.contains(node.name)) continue;
-    (pending_names.contains(node.name) ? confirmation.pending_nodes : confirmation.unreachable_nodes)
+    (pending_names.contains(node.name) ? confirmation.pending_nodes
+                                       : confirmation.unreachable_nodes)
         .push_back(node);
   }
   co_return confirmation;

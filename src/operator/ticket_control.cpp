@@ -39,7 +39,8 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
                                                    std::vector<Revocation> revocations) {
   VOXCAST_CO_RETURN_IF_ERROR(validate_revocations(revocations));
   CommandAuthor author(generate_run_seed(), make_document_signer(client.get_credentials()));
-  const Result<CommandBatch> own_batch = author.sign_commands(make_revocation_commands(revocations));
+  const Result<CommandBatch> own_batch =
+      author.sign_commands(make_revocation_commands(revocations));
   VOXCAST_CO_RETURN_IF_ERROR(own_batch);
   // First, since it selects the control node that receives the change.
   const Result<Membership> stored_membership = co_await client.fetch_membership();
@@ -75,8 +76,9 @@ Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
   for (const NodeRecord& node : failed_nodes) {
     if (node.role == Role::Relay) unreachable_relays.push_back(node.name);
   }
-  const std::string progress = fmt::format("the revocation is in force on {} of {} relays",
-                                           relay_count - std::ssize(unreachable_relays), relay_count);
+  const std::string progress =
+      fmt::format("the revocation is in force on {} of {} relays",
+                  relay_count - std::ssize(unreachable_relays), relay_count);
   if (!stored_id) {
     co_return make_error(
         stored_id.error().code,

@@ -71,8 +71,9 @@ inline MessageType get_message_type(ByteSpan message) {
 constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
-         type != TimebaseResponse && type != SignedStageState && type != LogRequest && type != LogPage && type != LogStatus &&
-         type != FrameRequest && type != RelayCountReport && type != TimeServiceRequest && type != TimeServiceResponse;
+         type != TimebaseResponse && type != SignedStageState && type != LogRequest &&
+         type != LogPage && type != LogStatus && type != FrameRequest && type != RelayCountReport &&
+         type != TimeServiceRequest && type != TimeServiceResponse;
 }
 
 constexpr bool is_media_message(MessageType type) {

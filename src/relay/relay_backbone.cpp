@@ -55,16 +55,18 @@ RelayBackbone::RelayBackbone(Transport& transport, AdmissionBudget& budget,
                budget_.remove_expired_sessions(evictions);
                broadcast_update_(now, ShardEvictions{evictions});
              }),
-      follower_(options.follower),
-      revocations_(transport, options.follower) {
+      log_(options.log) {
   budget_.set_withheld_count(budget_.get_load().spare_count);
 }
 
 void RelayBackbone::set_membership(TimePoint now, const Membership& membership) {
   if (membership_ && *membership_ == membership) return;
+  const bool have_nodes_changed = !membership_ || membership_->nodes != membership.nodes;
   membership_ = std::make_shared<const Membership>(membership);
-  timebase_.set_membership(now, membership);
-  seats_.set_membership(membership_);
+  if (have_nodes_changed) {
+    timebase_.set_membership(now, membership);
+    seats_.set_membership(membership);
+  }
   budget_.set_stages(membership.stages);
   publisher_.set_stages(membership.stages);
   std::erase_if(stages_,
@@ -138,16 +140,10 @@ void RelayBackbone::handle_connected(TimePoint now, ConnectionId connection, con
   if (seats_.handle_connected(connection, peer)) return;
   if (timebase_.handle_connected(now, connection, peer)) return;
   for (auto& [name, stage] : stages_) stage.subscriber->handle_connected(now, connection, peer);
-  if (is_publisher_connection(connection)) revocations_.handle_connected(now, connection);
   publisher_.handle_connected(connection, peer);
 }
 
 void RelayBackbone::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
-  if (serve_revocation_request(transport_, connection, message, follower_,
-                               revocations_.is_current()))
-    return;
-  if (is_publisher_connection(connection) || seats_.is_registrar_connection(connection))
-    revocations_.handle_message(now, connection, message);
   if (seats_.handle_message(now, connection, message)) return;
   const bool is_handled = std::ranges::any_of(stages_,
                                               [&](auto& entry) {
@@ -173,6 +169,7 @@ void RelayBackbone::handle_timeout(TimePoint now) {
   if (now >= load_update_time_) {
     load_update_time_ = now + load_update_interval;
     propagate_load(now);
+    check_revocations(now);
   }
   if (now >= level_update_time_) {
     level_update_time_ = no_timeout;
@@ -209,22 +206,23 @@ void RelayBackbone::handle_subscription_change(TimePoint now, const StageName& n
   update_level(now, name, stages_.at(name));
 }
 
-bool RelayBackbone::is_publisher_connection(ConnectionId connection) const {
-  return std::ranges::any_of(stages_, [&](const auto& entry) {
-    return entry.second.subscriber->has_connection(connection);
-  });
+void RelayBackbone::check_revocations(TimePoint now) {
+  const RevocationSet* revocations = find_revocations();
+  const std::uint64_t version = revocations != nullptr ? revocations->get_version() : 0;
+  if (std::exchange(revocation_version_, version) != version)
+    broadcast_update_(now, ShardEvictions{});
 }
 
 RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& name) {
   const StageId id = next_stage_id_++;
   const auto forward_layer = [this, id, name](TimePoint now, const SharedLayer& layer) {
-    if (!revocations_.is_current()) return;
+    if (!may_forward_media()) return;
     publisher_.publish_layer(now, timebase_.get_cluster_time(now), name, layer);
     broadcast_update_(now, ShardLayer{id, layer});
     record_layer_timing(now, name, *layer);
   };
   const auto forward_audio = [this, id, name](TimePoint now, const AudioPacket& packet) {
-    if (!revocations_.is_current()) return;
+    if (!may_forward_media()) return;
     publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, packet);
     broadcast_update_(now, ShardAudio{id, packet});
   };
@@ -284,6 +282,7 @@ void RelayBackbone::propagate_state(TimePoint now) {
   ShardConfiguration configuration{.clock = timebase_.get_clock(),
                                    .is_draining = is_draining_,
                                    .membership = membership_,
+                                   .revocations = find_revocations(),
                                    .utc_offset = timebase_.get_time_service().get_utc_sample()};
   for (auto& [name, stage] : stages_) {
     StageSubscriber& subscriber = *stage.subscriber;

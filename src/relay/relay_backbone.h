@@ -5,7 +5,7 @@
 
 #include "backbone/backbone_publisher.h"
 #include "backbone/stage_subscriber.h"
-#include "control/revocation_transfer.h"
+#include "control/log/log_replica.h"
 #include "relay/relay_options.h"
 #include "relay/reserve_tracker.h"
 #include "relay/seats/seat_exchange.h"
@@ -60,7 +60,11 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   Duration get_provable_frame_age(const StageName& name) const override {
     return stages_.at(name).subscriber->get_provable_frame_age();
   }
-  bool is_publisher_connection(ConnectionId connection) const;
+  bool may_forward_media() const { return log_ == nullptr || log_->is_current(); }
+  const RevocationSet* find_revocations() const {
+    return log_ != nullptr ? &log_->get_log().get_revocations() : nullptr;
+  }
+  void check_revocations(TimePoint now);
   Stage make_stage(TimePoint now, const StageName& name);
   void record_layer_timing(TimePoint now, const StageName& name, const EncodedLayer& layer);
   void update_level(TimePoint now, const StageName& name, Stage& stage);
@@ -79,8 +83,8 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   BackbonePublisher publisher_;
   FrameTimingLog timing_log_;
   SeatExchange seats_;
-  MembershipFollower* follower_;
-  RevocationFetcher revocations_;
+  LogReplica* log_;
+  std::uint64_t revocation_version_ = 0;  // When the shards last checked their sessions.
   std::map<StageName, Stage> stages_;
   StageId next_stage_id_ = 1;
   std::shared_ptr<const Membership> membership_;

@@ -11,7 +11,7 @@ struct RelayOptions {
   NodeName name;
   AdmissionOptions admission;
   TimebaseOptions timebase;
-  std::uint64_t seed = 0;  // Should differ between runs: viewer identifiers derive from it.
+  std::uint64_t seed = 0;     // Should differ between runs: viewer identifiers derive from it.
   LogReplica* log = nullptr;  // Optional. It holds the revocations, and must outlive the relay.
 };
 

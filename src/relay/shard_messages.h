@@ -14,6 +14,8 @@
 // The values that a RelayBackbone and its ViewerShards exchange, possibly between threads.
 namespace voxcast {
 
+class RevocationSet;
+
 // Identifies a stage within one relay process; never reused.
 using StageId = std::uint32_t;
 
@@ -32,7 +34,8 @@ struct ShardConfiguration {
   bool is_draining = false;
   std::vector<ShardStage> stages;  // Sorted by name.
   std::shared_ptr<const Membership> membership;
-  std::optional<OffsetSample> utc_offset;  // Confirmed.
+  const RevocationSet* revocations = nullptr;  // Optional.
+  std::optional<OffsetSample> utc_offset;      // Confirmed.
   // For each of stages, as in CaptureClockResponse. Their changes need no check of the sessions.
   std::vector<Duration> provable_frame_ages;
   bool operator==(const ShardConfiguration&) const = default;
@@ -54,6 +57,7 @@ struct ShardAudio {
   AudioPacket packet;
 };
 
+// A shard also checks the access of all its sessions.
 struct ShardEvictions {
   std::vector<Eviction> evictions;
 };

@@ -24,8 +24,8 @@ Bytes serialize_resume_grant(const ResumeGrant& grant) {
   writer.write_string(grant.ticket.id);
   writer.write_varint(grant.ticket.stages.size());
   for (const StageName& stage : grant.ticket.stages) writer.write_string(stage);
-  writer.write_varint(
-      static_cast<std::uint64_t>(std::chrono::floor<std::chrono::seconds>(grant.ticket_expiry_unix_time).count()));
+  writer.write_varint(static_cast<std::uint64_t>(
+      std::chrono::floor<std::chrono::seconds>(grant.ticket_expiry_unix_time).count()));
   return payload;
 }
 
@@ -41,7 +41,8 @@ Result<ResumeGrant> parse_resume_grant(ByteSpan payload) {
   grant.ticket.stages.resize(reader.read_varint<std::size_t>(reader.get_remaining_size()));
   for (StageName& stage : grant.ticket.stages) stage = reader.read_string();
   if (reader.get_remaining_size() > 0)
-    grant.ticket_expiry_unix_time = std::chrono::seconds(reader.read_varint<std::uint64_t>(max_unix_time_s));
+    grant.ticket_expiry_unix_time =
+        std::chrono::seconds(reader.read_varint<std::uint64_t>(max_unix_time_s));
   if (reader.has_failed())
     return make_error(ErrorCode::PermissionDenied, "the resume token has an unknown format");
   return grant;

@@ -78,7 +78,8 @@ TicketVerdict check_claims(const nlohmann::json& claims, const std::string& audi
     if (now_s + not_before_leeway_s < claims.value("nbf", 0.0)) return TicketFault::NotYetValid;
     const double limited_lifetime_s = std::min(lifetime_s, max_lifetime_s);
     return ValidTicket{std::move(ticket), from_seconds(limited_lifetime_s),
-                       std::chrono::ceil<std::chrono::seconds>(from_seconds(std::min(claims["exp"].get<double>(), now_s + max_lifetime_s)))};
+                       std::chrono::ceil<std::chrono::seconds>(from_seconds(
+                           std::min(claims["exp"].get<double>(), now_s + max_lifetime_s)))};
   } catch (const nlohmann::json::exception&) {
     return TicketFault::Malformed;
   }

@@ -55,12 +55,12 @@ class ControlFixture : public testing::Test {
   // It uses the last store, and takes over the address.
   void start_control_node(const NodeName& name, Duration clock_error = {}) {
     ControlService& service = services.emplace_back(
-        stores.back(),
-        ControlServiceOptions{.name = name,
-                              .configuration = configuration,
-                              .signer = make_test_document_signer(Role::Control, name),
-                              .seed = clock.random.draw_bits(),
-                              .get_wall_time = [=, this] { return get_wall_time() + clock_error; }});
+        stores.back(), ControlServiceOptions{
+                           .name = name,
+                           .configuration = configuration,
+                           .signer = make_test_document_signer(Role::Control, name),
+                           .seed = clock.random.draw_bits(),
+                           .get_wall_time = [=, this] { return get_wall_time() + clock_error; }});
     servers["control"] = [this, &service](TimePoint, HttpRequest request, HttpResponder responder) {
       ++request_count;
       service.handle_request(std::move(request), std::move(responder));

@@ -28,7 +28,8 @@ TEST_F(ControlServiceTest, ANodeRegistersAndFollowsChanges) {
 
 TEST_F(ControlServiceTest, RefusesInvalidRevocations) {
   const std::string target = control_routes::revoke_tickets;
-  EXPECT_EQ(send_node_request(Role::Rig, "rig", target, serialize_fields(make_revocations(1))), 403);
+  EXPECT_EQ(send_node_request(Role::Rig, "rig", target, serialize_fields(make_revocations(1))),
+            403);
   for (const std::vector<Revocation>& revocations :
        {{}, {{""}}, make_revocations(1, "\xff"), make_revocations(101)})
     EXPECT_EQ(send_request(target, serialize_fields(revocations))->status, 400);
@@ -78,10 +79,12 @@ TEST_F(ControlServiceTest, ARelayRestoresRevocationsSettingsAndRemovals) {
 }
 
 TEST_F(ControlServiceTest, OneNodeRestoresALongRevocationListAndOnlyOneIsAskedForIt) {
-  const NodeDisk disk{sign_run(1, make_revocation_commands(make_revocations(20'000, std::string(30, 'x'))))};
+  const NodeDisk disk{
+      sign_run(1, make_revocation_commands(make_revocations(20'000, std::string(30, 'x'))))};
   std::size_t uploaded_size = 0;
   const HttpHandler serve_request = servers["control"];
-  servers["control"] = [&](TimePoint now, const HttpRequest& request, const HttpResponder& respond) {
+  servers["control"] = [&](TimePoint now, const HttpRequest& request,
+                           const HttpResponder& respond) {
     uploaded_size += request.body.size();
     serve_request(now, request, respond);
   };
@@ -155,8 +158,9 @@ TEST_F(ControlServiceTest, AnEncodersOrArchiveNodesKeyCannotRevokeATicket) {
     const NodeName name(get_role_name(role));
     start_node(role, name);
     EXPECT_EQ(send_node_request(role, name, control_routes::finish_import, "another id"), 409);
-    send_node_request(role, name, control_routes::poll_log,
-                      serialize_fields(LogPoll{.batches = sign_run(1, {make_revocation("a")}, role)}));
+    send_node_request(
+        role, name, control_routes::poll_log,
+        serialize_fields(LogPoll{.batches = sign_run(1, {make_revocation("a")}, role)}));
     send_node_request(role, name, control_routes::import_snapshot,
                       format_legacy_snapshot({.revoked_tickets = {"b"}}));
     send_node_request(role, name, control_routes::revoke_tickets,
@@ -226,9 +230,9 @@ TEST_F(ControlServiceTest, RefusesTransactionsAtOnceDuringAnOutage) {
   clock.advance_by(1s);
   int status = 0;
   services.back().handle_request({.target = control_routes::archive_transaction,
-                          .body = serialize_transaction({}),
-                          .peer_role = Role::Archive},
-                         [&](const HttpResponse& response) { status = response.status; });
+                                  .body = serialize_transaction({}),
+                                  .peer_role = Role::Archive},
+                                 [&](const HttpResponse& response) { status = response.status; });
   EXPECT_EQ(status, 503);
 }
 
@@ -256,7 +260,7 @@ TEST_F(ControlServiceTest, ARemoteStoreSendsMoreAfterEachSuccessAndFailsItsQueue
 TEST_F(ControlServiceTest, OnlyArchiveNodesReachTheManifestAndNothingElse) {
   const auto execute = [&](Role role, const Transaction& transaction) {
     return send_node_request(role, "control", control_routes::archive_transaction,
-                          serialize_transaction(transaction));
+                             serialize_transaction(transaction));
   };
   const std::string key = std::string(control_routes::archive_key_prefix) + "key";
   EXPECT_EQ(execute(Role::Archive, {.puts = {{key, "\xff\xfe"}}}), 200);
@@ -268,7 +272,8 @@ TEST_F(ControlServiceTest, OnlyArchiveNodesReachTheManifestAndNothingElse) {
 }
 
 TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
-  const std::string record = format_membership_json(NodeRecord{"relay-2", Role::Relay, "", {"a", 1}});
+  const std::string record =
+      format_membership_json(NodeRecord{"relay-2", Role::Relay, "", {"a", 1}});
   EXPECT_EQ(send_node_request(Role::Relay, "relay-2", control_routes::register_node, record), 200);
   EXPECT_EQ(send_node_request(Role::Relay, "relay-1", control_routes::register_node, record), 403);
   EXPECT_EQ(send_node_request(Role::Rig, "relay-2", control_routes::register_node, record), 403);

@@ -126,7 +126,8 @@ TEST(LogFiles, DropsTheCoveredBatchesButNoLaterOne) {
     for (const CommandBatch& batch : {make_state_batch(1), revocations[0], revocations[1]})
       files.append_batch(batch);
     files.drop_covered_batches({revocations[1].first_id});
-    for (const CommandBatch& batch : {make_state_batch(2), revocations[2]}) files.append_batch(batch);
+    for (const CommandBatch& batch : {make_state_batch(2), revocations[2]})
+      files.append_batch(batch);
   }
   EXPECT_EQ(load_batches(directory.get_path()),
             (Batches{make_state_batch(2), revocations[1], revocations[2]}));

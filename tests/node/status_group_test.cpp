@@ -13,12 +13,14 @@ class StatusGroupTest : public testing::Test {
     clock.machines = {&timer};
     for (int index = 0; index < 200; ++index) {
       const NodeName name = "node-" + std::to_string(index);
-      nodes.push_back({name, index < 197 ? Role::Relay : Role::Encoder, index % 2 ? "a" : "b", {name}});
+      nodes.push_back(
+          {name, index < 197 ? Role::Relay : Role::Encoder, index % 2 ? "a" : "b", {name}});
       servers[name] = [=, this](TimePoint, const HttpRequest& request, HttpResponder respond) {
         operator_request_count += request.peer_role == Role::Operator;
         if (request.target != group_status_route) return respond({.body = name});
-        tasks.start_task(serve_group_status(relay_client, timer, request.body),
-                         [=](Result<std::string> body) { respond(make_http_response(std::move(body))); });
+        tasks.start_task(
+            serve_group_status(relay_client, timer, request.body),
+            [=](Result<std::string> body) { respond(make_http_response(std::move(body))); });
       };
     }
   }
@@ -31,7 +33,8 @@ class StatusGroupTest : public testing::Test {
     clock.advance_by(3100ms);
     std::vector<NodeName> names;
     for (std::size_t index = 0; index < nodes.size(); ++index) {
-      if (!statuses.at(index) || *statuses[index] != nodes[index].name) names.push_back(nodes[index].name);
+      if (!statuses.at(index) || *statuses[index] != nodes[index].name)
+        names.push_back(nodes[index].name);
     }
     return names;
   }

@@ -17,11 +17,14 @@ class CommandConfirmationTest : public testing::Test {
       const NodeName name = "relay-" + std::to_string(index);
       relays.push_back({.name = name, .address = {name}});
     }
-    std::ranges::sort(relays, {}, [](const NodeRecord& node) { return compute_source_order({}, node); });
+    std::ranges::sort(relays, {},
+                      [](const NodeRecord& node) { return compute_source_order({}, node); });
     for (std::size_t index = 0; index < relays.size(); ++index) {
-      servers[relays[index].name] = [=, this](TimePoint, const HttpRequest&, const HttpResponder& respond) {
+      servers[relays[index].name] = [=, this](TimePoint, const HttpRequest&,
+                                              const HttpResponder& respond) {
         ++request_count;
-        if (index == pending_index) return respond(make_http_response(make_error(ErrorCode::NotFound, "")));
+        if (index == pending_index)
+          return respond(make_http_response(make_error(ErrorCode::NotFound, "")));
         std::vector<NodeName> names;
         add_subtree(index, names);
         respond({.body = serialize_fields(names)});
@@ -30,7 +33,8 @@ class CommandConfirmationTest : public testing::Test {
   }
 
   void add_subtree(std::size_t index, std::vector<NodeName>& names) const {
-    if (index >= relays.size() || index == pending_index || !servers.contains(relays[index].name)) return;
+    if (index >= relays.size() || index == pending_index || !servers.contains(relays[index].name))
+      return;
     names.push_back(relays[index].name);
     for (std::size_t offset = 2; offset < 6; ++offset) add_subtree(4 * index + offset, names);
   }

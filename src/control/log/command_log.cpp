@@ -64,7 +64,8 @@ CommandBatch copy_later_commands(const CommandBatch& batch, std::uint64_t sequen
 void append_batch(CommandLog::Run& run, CommandBatch batch) {
   if (!run.batches.empty()) {
     CommandBatch& last = run.batches.back();
-    if (const std::size_t size = estimate_size(last); size + estimate_size(batch) <= max_batch_size) {
+    if (const std::size_t size = estimate_size(last);
+        size + estimate_size(batch) <= max_batch_size) {
       std::ranges::move(batch.commands, std::back_inserter(last.commands));
       last.signature = std::move(batch.signature);
       run.size += estimate_size(last) - size;
@@ -210,7 +211,9 @@ void CommandLog::drop_covered_entries(const Checkpoint& checkpoint) {
     const auto covered = covered_sequences.find(id.run);
     return covered != covered_sequences.end() && id.sequence <= covered->second;
   };
-  const auto is_dropped = [&](CommandId id) { return is_covered(id) && !retained_ids.contains(id); };
+  const auto is_dropped = [&](CommandId id) {
+    return is_covered(id) && !retained_ids.contains(id);
+  };
   const auto is_superseded = [&](const LogEntry& head) {
     return is_dropped(head.id) || missing_parents_.contains({head.id, head.command.key});
   };

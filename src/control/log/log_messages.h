@@ -16,21 +16,22 @@ struct LogStatus {
   // Set if the recipient may rely on the sender, a relay, for what the control nodes store. A relay
   // relies only on relays of a lower order, which rules out cycles.
   std::optional<std::uint64_t> source_order;
-  bool uses_source = false;   // The recipient is one of the sender's sources.
+  bool uses_source = false;      // The recipient is one of the sender's sources.
   bool reports_subtree = false;  // It is the first of them.
-  bool is_following = false;  // The sender is to be told of each change at once.
-  bool is_current = false;    // As in LogReplica.
+  bool is_following = false;     // The sender is to be told of each change at once.
+  bool is_current = false;       // As in LogReplica.
   std::uint64_t digest = 0;
   std::uint64_t change_count = 0;    // As in CommandLog.
   std::uint64_t received_count = 0;  // The last announced_count from the recipient.
   // With last_ids, the recipient knows of the sender's changes up to this one.
   std::uint64_t announced_count = 0;
-  std::vector<CommandId> last_ids;  // Of the runs that have changed.
+  std::vector<CommandId> last_ids;       // Of the runs that have changed.
   std::optional<SubtreeReport> subtree;  // Until the recipient has answered it.
   static auto get_fields(auto& self) {
-    return std::tie(self.probe_id, self.answered_probe_id, self.source_order, self.uses_source, self.reports_subtree, self.is_following,
-                    self.is_current, self.digest, self.change_count, self.received_count,
-                    self.announced_count, self.last_ids, self.subtree);
+    return std::tie(self.probe_id, self.answered_probe_id, self.source_order, self.uses_source,
+                    self.reports_subtree, self.is_following, self.is_current, self.digest,
+                    self.change_count, self.received_count, self.announced_count, self.last_ids,
+                    self.subtree);
   }
 };
 
@@ -67,7 +68,7 @@ struct LogPoll {
   std::uint64_t digest = 0;
   // Omitted if digest was that of the last response.
   std::optional<std::vector<CommandId>> summary;
-  bool waits = false;                 // For a difference, up to control_routes::max_poll_duration.
+  bool waits = false;  // For a difference, up to control_routes::max_poll_duration.
   bool offers_batches = false;
   std::vector<CommandBatch> batches;  // For the server: what it has requested.
   static auto get_fields(auto& self) {
@@ -82,7 +83,7 @@ struct LogPollResponse {
   // False if the poll had no summary although the digests differ, or if batches reached max_size.
   bool is_complete = true;
   bool is_confirmed = true;  // As in MembershipFollower.
-  std::string store_id;  // From a control node.
+  std::string store_id;      // From a control node.
   std::vector<CommandBatch> batches;
   // The server's last commands of the runs in which the client has more.
   std::vector<CommandId> requested_ids;

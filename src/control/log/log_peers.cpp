@@ -94,7 +94,8 @@ bool LogPeers::handle_log_message(TimePoint now, ConnectionId connection, ByteSp
 
 void LogPeers::handle_status(TimePoint now, ConnectionId connection, Link& link, LogStatus status) {
   link.heard_time = now;
-  const bool is_answer = link.unanswered_probe_count > 0 && status.answered_probe_id == link.probe_id;
+  const bool is_answer =
+      link.unanswered_probe_count > 0 && status.answered_probe_id == link.probe_id;
   if (is_answer) {
     link.round_trip_time = now - link.probe_time;
     link.unanswered_probe_count = 0;
@@ -105,7 +106,8 @@ void LogPeers::handle_status(TimePoint now, ConnectionId connection, Link& link,
     update_time_ = now;
   }
   for (const CommandId id : std::exchange(status.last_ids, {})) {
-    if (log_.contains_command(id) || link.missing_sequences.size() >= max_missing_run_count) continue;
+    if (log_.contains_command(id) || link.missing_sequences.size() >= max_missing_run_count)
+      continue;
     link.missing_sequences[id.run] = std::max(link.missing_sequences[id.run], id.sequence);
   }
   link.received_count = std::max(link.received_count, status.announced_count);
@@ -163,7 +165,8 @@ void LogPeers::send_status(TimePoint now, ConnectionId connection, Link& link, b
       status.last_ids.push_back({run->second, log_.get_last_sequence(run->second)});
     }
   }
-  if (owes_subtree(connection, link)) status.subtree = link.probed_subtree = replica_.get_links().subtree;
+  if (owes_subtree(connection, link))
+    status.subtree = link.probed_subtree = replica_.get_links().subtree;
   if (is_probe || !status.last_ids.empty() || status.subtree) {
     status.probe_id = ++link.probe_id;
     link.probe_time = now;
@@ -189,8 +192,8 @@ void LogPeers::update_links(TimePoint now) {
   follower_count_ = 0;
   for (auto& [connection, link] : links_) {
     compare_logs(link);
-    link.is_follower = is_followed(now, link) && link.status->uses_source &&
-                       follower_count_ < max_follower_count;
+    link.is_follower =
+        is_followed(now, link) && link.status->uses_source && follower_count_ < max_follower_count;
     follower_count_ += link.is_follower;
   }
   select_sources(now);
@@ -242,7 +245,8 @@ void LogPeers::update_links(TimePoint now) {
 
 bool LogPeers::can_be_source(TimePoint now, const Link& link) const {
   return is_relay_ && link.is_relay && link.status && link.status->source_order &&
-         *link.status->source_order < replica_.get_position().relay_order && !link.has_sent_invalid_batch &&
+         *link.status->source_order < replica_.get_position().relay_order &&
+         !link.has_sent_invalid_batch &&
          now < link.heard_time + (link.is_source ? source_timeout : following_probe_interval);
 }
 

@@ -40,7 +40,7 @@ class LogPeers : public ConnectionHandler {
     int unanswered_probe_count = 0;
     Duration round_trip_time = 100ms;
     bool is_source = false;
-    bool is_follower = false;  // The peer uses this node as a source, and may go on to.
+    bool is_follower = false;              // The peer uses this node as a source, and may go on to.
     bool has_sent_invalid_batch = false;   // Since the digests were last equal.
     std::uint64_t acknowledged_count = 0;  // Of this node's changes.
     std::uint64_t received_count = 0;      // Of the peer's.

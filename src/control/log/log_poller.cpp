@@ -42,10 +42,11 @@ Task<Result<LogPollResponse>> LogPoller::synchronize_log(bool waits, Duration ti
   DownloadMarker marker(replica_);
   std::vector<CommandBatch> returned_batches;
   while (true) {
-    LogPoll poll{.digest = log.get_digest(),
-                 .waits = std::exchange(waits, false),
-                 .offers_batches = is_control && (!refusing_digest_ || refusing_digest_ != server_digest_),
-                 .batches = std::exchange(returned_batches, {})};
+    LogPoll poll{
+        .digest = log.get_digest(),
+        .waits = std::exchange(waits, false),
+        .offers_batches = is_control && (!refusing_digest_ || refusing_digest_ != server_digest_),
+        .batches = std::exchange(returned_batches, {})};
     if (server_digest_ != poll.digest) poll.summary = log.get_summary();
     const HttpCall call{control_routes::poll_log, serialize_fields(poll), timeout};
     Result<LogPollResponse> response = parse_fields<LogPollResponse>(co_await call_server_(call));
@@ -53,7 +54,8 @@ Task<Result<LogPollResponse>> LogPoller::synchronize_log(bool waits, Duration ti
       marker.set_downloading(false);
       co_return response;
     }
-    if (std::exchange(server_digest_, response->digest) == response->digest && !poll.batches.empty())
+    if (std::exchange(server_digest_, response->digest) == response->digest &&
+        !poll.batches.empty())
       refusing_digest_ = server_digest_;
 
     if (!response->is_complete && poll.summary) marker.set_downloading(true);
@@ -62,7 +64,8 @@ Task<Result<LogPollResponse>> LogPoller::synchronize_log(bool waits, Duration ti
     if (is_control && refusing_digest_ != server_digest_)
       returned_batches = log.list_later_batches(response->requested_ids, LogPollResponse::max_size);
     // A server may repeat commands that a checkpoint of this node has replaced.
-    const bool has_more = !response->is_complete && (!poll.summary || log.get_digest() != poll.digest);
+    const bool has_more =
+        !response->is_complete && (!poll.summary || log.get_digest() != poll.digest);
     if (has_more || !returned_batches.empty()) continue;
     marker.set_downloading(false);
     co_return response;

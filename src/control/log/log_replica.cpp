@@ -5,7 +5,8 @@
 namespace voxcast {
 
 bool is_batch_covered(const CommandBatch& batch, std::span<const CommandId> first_ids) {
-  const auto first_id = std::ranges::lower_bound(first_ids, batch.first_id.run, {}, &CommandId::run);
+  const auto first_id =
+      std::ranges::lower_bound(first_ids, batch.first_id.run, {}, &CommandId::run);
   return first_id == first_ids.end() || batch.get_last_id() < *first_id;
 }
 

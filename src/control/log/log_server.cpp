@@ -57,7 +57,8 @@ std::vector<CommandId> LogServer::request_batches(const CommandLog::Summary& sum
 void LogServer::handle_change() {
   is_awaiting_batches_ = false;
   // Through the timer, since the store is in the middle of a step.
-  for (auto& [id, callback] : std::exchange(waiters_, {})) timer_.start_timer(0us, std::move(callback));
+  for (auto& [id, callback] : std::exchange(waiters_, {}))
+    timer_.start_timer(0us, std::move(callback));
 }
 
 }  // namespace voxcast

@@ -207,7 +207,8 @@ Task<Status> LogStore::initialize_store() {
 Task<Status> LogStore::write_unsaved_batches() {
   while (position_.may_lack_commands) {
     CommandLog::Summary summary;
-    for (const auto [run, sequence] : position_.stored_sequences) summary.push_back({run, sequence});
+    for (const auto [run, sequence] : position_.stored_sequences)
+      summary.push_back({run, sequence});
     std::deque<CommandBatch> batches;
     std::ranges::move(log_.list_missing_batches(summary, max_entry_size),
                       std::back_inserter(batches));

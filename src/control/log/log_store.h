@@ -15,7 +15,8 @@ struct LogStoreOptions {
   // Returns the commands that a store needs if it is empty or of an earlier release. It is called
   // again after a failure, so it must omit what log has.
   std::function<Task<Result<std::vector<Command>>>(const CommandLog& log)> list_initial_commands;
-  // Called when get_log() has grown or the store has failed, with the result of CommandLog::take_changed_keys().
+  // Called when get_log() has grown or the store has failed, with the result of
+  // CommandLog::take_changed_keys().
   std::function<void(const std::set<CommandKey>& keys)> handle_change = [](const auto&) {};
   // Called when this node has written to the store.
   std::function<void()> handle_write = [] {};

@@ -73,7 +73,8 @@ bool is_expired_node(std::span<const LogEntry> heads) {
 }
 
 std::optional<NodeRecord> find_node_record(const CommandLog& log, const NodeName& name) {
-  Result<NodePayload> payload = parse_fields<NodePayload>(get_latest_payload(log, {CommandKind::Node, name}));
+  Result<NodePayload> payload =
+      parse_fields<NodePayload>(get_latest_payload(log, {CommandKind::Node, name}));
   if (!payload || payload->role > static_cast<std::uint8_t>(Role::Operator)) return std::nullopt;
   payload->node.name = name;
   payload->node.role = static_cast<Role>(payload->role);
@@ -81,8 +82,8 @@ std::optional<NodeRecord> find_node_record(const CommandLog& log, const NodeName
 }
 
 std::optional<StageRecord> find_stage_settings(const CommandLog& log, const StageName& name) {
-  Result<StageRecord> stage =
-      parse_membership_json<StageRecord>(get_latest_payload(log, {CommandKind::StageSettings, name}));
+  Result<StageRecord> stage = parse_membership_json<StageRecord>(
+      get_latest_payload(log, {CommandKind::StageSettings, name}));
   if (!stage || stage->name != name) return std::nullopt;
   return *std::move(stage);
 }

@@ -77,7 +77,8 @@ Duration get_settings_time(const StageRecord& stage) {
   // The settings of 0.1.0 have no time. They outrank a configuration file, and any earlier copy.
   return is_from_configuration(stage)
              ? 0us
-             : min_command_time + get_configuration_time(stage.state_change_time.time_since_epoch());
+             : min_command_time +
+                   get_configuration_time(stage.state_change_time.time_since_epoch());
 }
 
 void import_stage(const StageRecord& stage, const CommandLog& log, const ImportOptions& options,
@@ -139,8 +140,9 @@ Task<Result<Commands>> list_initial_commands(KeyValueStore& store, const Command
     if (find_node(snapshot.membership, node.name) == nullptr)
       snapshot.node_versions.try_emplace(node.name, 1);
   }
-  const Transaction write{.puts = {{migrated_version_key,
-                                    dump_json(StoreVersion(snapshot.store_id, snapshot.revision))}}};
+  const Transaction write{
+      .puts = {
+          {migrated_version_key, dump_json(StoreVersion(snapshot.store_id, snapshot.revision))}}};
   VOXCAST_CO_RETURN_IF_ERROR(co_await store.await_transaction(write));
   co_return list_import_commands(snapshot, log, {.is_store = true});
 }
@@ -185,7 +187,8 @@ Task<Result<std::size_t>> LegacyImporter::import_snapshot(HttpRequest request) {
 
 Task<Status> LegacyImporter::finish_import(HttpRequest request) {
   if (!restores_unsigned_records(request.peer_role))
-    co_return make_error(ErrorCode::PermissionDenied, "the caller's role imports no unsigned record");
+    co_return make_error(ErrorCode::PermissionDenied,
+                         "the caller's role imports no unsigned record");
   // Another id would undo an earlier call.
   VOXCAST_CO_RETURN_IF_ERROR(co_await log_store_.wait_for_refresh());
   if (request.body != log_store_.get_store_id())

@@ -16,7 +16,8 @@ constexpr bool restores_unsigned_records(Role role) {
 
 // For LogStoreOptions::list_initial_commands: the records that an earlier release has left in
 // store, or else those of configuration.
-Task<Result<std::vector<Command>>> list_initial_commands(KeyValueStore& store, const CommandLog& log,
+Task<Result<std::vector<Command>>> list_initial_commands(KeyValueStore& store,
+                                                         const CommandLog& log,
                                                          const Membership& configuration,
                                                          Duration wall_time);
 

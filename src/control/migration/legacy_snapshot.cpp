@@ -71,8 +71,8 @@ Result<LegacySnapshot> verify_signed_copy(std::string_view text, const DocumentS
   const std::size_t end_index = text.find(suffix, prefix.size());
   if (text.starts_with(prefix) && end_index != std::string_view::npos) {
     const std::string signed_text = std::string("{").append(text.substr(end_index + suffix.size()));
-    const auto author =
-        signer.verify_text(signed_text, decode_hex(text.substr(0, end_index).substr(prefix.size())));
+    const auto author = signer.verify_text(
+        signed_text, decode_hex(text.substr(0, end_index).substr(prefix.size())));
     if (author && (author->role == Role::Control || author->role == Role::Operator))
       return parse_legacy_snapshot(signed_text);
   }
@@ -80,7 +80,8 @@ Result<LegacySnapshot> verify_signed_copy(std::string_view text, const DocumentS
 }
 
 void merge_stage_file(LegacySnapshot stage_file, bool is_before_0_2_0, LegacySnapshot& snapshot) {
-  const bool has_same_store = !snapshot.store_id.empty() && snapshot.store_id == stage_file.store_id;
+  const bool has_same_store =
+      !snapshot.store_id.empty() && snapshot.store_id == stage_file.store_id;
   std::vector<StageRecord>& stages = snapshot.membership.stages;
   for (StageRecord& stage : stage_file.membership.stages) {
     const auto cached = std::ranges::lower_bound(stages, stage.name, {}, &StageRecord::name);
@@ -88,7 +89,8 @@ void merge_stage_file(LegacySnapshot stage_file, bool is_before_0_2_0, LegacySna
       if (!has_same_store || snapshot.revision < stage_file.revision)
         stages.insert(cached, std::move(stage));
     } else if (stage.state_change_time > cached->state_change_time ||
-               (!is_before_0_2_0 && !(has_same_store && snapshot.revision >= stage_file.revision))) {
+               (!is_before_0_2_0 &&
+                !(has_same_store && snapshot.revision >= stage_file.revision))) {
       *cached = has_same_store ? stage : merge_stage_records(stage, *cached);
     }
   }

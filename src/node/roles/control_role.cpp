@@ -137,15 +137,15 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
 
   Status config_status;
   add_member_routes(process, etcd_address, store, service, supervisor, config_status);
-  network.add_route("/control/",
-                    {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Control, Role::Operator},
-                    [&](TimePoint, HttpRequest request, HttpResponder responder) {
-                      Status status = config_status;
-                      if (status)
-                        status = check_operator_request(process, service.get_membership(), request);
-                      if (!status) return responder(make_http_response(status.error()));
-                      service.handle_request(std::move(request), std::move(responder));
-                    });
+  network.add_route(
+      "/control/",
+      {Role::Rig, Role::Encoder, Role::Relay, Role::Archive, Role::Control, Role::Operator},
+      [&](TimePoint, HttpRequest request, HttpResponder responder) {
+        Status status = config_status;
+        if (status) status = check_operator_request(process, service.get_membership(), request);
+        if (!status) return responder(make_http_response(status.error()));
+        service.handle_request(std::move(request), std::move(responder));
+      });
   network.add_route(enrollment_route, {Role::Viewer},
                     [&](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
                       respond(make_http_response(serve_enrollment(process.get_config(), request)));

@@ -108,15 +108,17 @@ class EncoderRole {
       : host_(host),
         process_(host.get_process()),
         spool_(process_, {.max_duration = process_.get_node().encoder.spool_duration_s * 1s}),
-        node_(process_.get_network(),
-              {.name = process_.get_node().name,
-               .spare_stage_count =
-                   static_cast<std::size_t>(process_.get_node().encoder.spare_stage_count),
-               .timebase = host.get_timebase_options(),
-               .spool = &spool_,
-               .standby_layers = parse_standby_layers(process_.get_node().encoder.standby_layers),
-               .follower = &host.get_follower()},
-              [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
+        node_(
+            process_.get_network(),
+            {
+                .name = process_.get_node().name,
+                .spare_stage_count =
+                    static_cast<std::size_t>(process_.get_node().encoder.spare_stage_count),
+                .timebase = host.get_timebase_options(),
+                .spool = &spool_,
+                .standby_layers = parse_standby_layers(process_.get_node().encoder.standby_layers),
+            },
+            [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
 
   void run_node() {
     background_worker_.post_job(prefault_heap);
@@ -132,7 +134,6 @@ class EncoderRole {
             pipeline->get_calibration_worker().restart_calibration();
           respond({});
         });
-    host_.set_stage_state_provider([this] { return node_.list_stage_states(); });
     process_.get_timing_route().set_frame_source(node_.get_timing_log(), node_.get_timebase());
     host_.run_role(node_, [this](TimePoint) { return describe_node(); });
   }

@@ -48,14 +48,16 @@ Status serve_browsers(Network& network, const NodeConfig& node) {
 void serve_status_group(Network& network, TaskTimer& timer, TaskGroup& tasks) {
   network.add_route(group_status_route, {Role::Operator},
                     [&](TimePoint, HttpRequest request, HttpResponder responder) {
-                      tasks.start_task(serve_group_status(network, timer, std::move(request.body)),
-                                       [responder = std::move(responder)](Result<std::string> body) {
-                                         responder(make_http_response(std::move(body)));
-                                       });
+                      tasks.start_task(
+                          serve_group_status(network, timer, std::move(request.body)),
+                          [responder = std::move(responder)](Result<std::string> body) {
+                            responder(make_http_response(std::move(body)));
+                          });
                     });
   network.add_route(member_status_route, {Role::Relay},
                     [&](TimePoint now, const HttpRequest&, HttpResponder responder) {
-                      network.route_request(now, {.target = status_route, .peer_role = Role::Operator},
+                      network.route_request(now,
+                                            {.target = status_route, .peer_role = Role::Operator},
                                             std::move(responder));
                     });
 }

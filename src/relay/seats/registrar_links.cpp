@@ -21,7 +21,8 @@ constexpr std::size_t search_growth_factor = 4;
 void RegistrarLinks::set_membership(const Membership& membership) {
   std::map<NodeName, Link> previous;
   for (Link& link : std::exchange(links_, {})) {
-    if (link.connection != 0 || link.health != Health::Unknown) previous[link.name] = std::move(link);
+    if (link.connection != 0 || link.health != Health::Unknown)
+      previous[link.name] = std::move(link);
   }
   for (const NodeRecord* relay : rank_nodes(membership, Role::Relay, rank_key)) {
     const auto match = previous.find(relay->name);
@@ -59,10 +60,6 @@ std::vector<ConnectionId> RegistrarLinks::select_connections(TimePoint now) {
     has_registrar |= link.health == Health::Answering;
   }
   return connections;
-}
-
-bool RegistrarLinks::has_connection(ConnectionId connection) const {
-  return std::ranges::count(links_, connection, &Link::connection) > 0;
 }
 
 bool RegistrarLinks::handle_connected(ConnectionId connection, const PeerInfo& peer) {

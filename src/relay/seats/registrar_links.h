@@ -20,7 +20,6 @@ class RegistrarLinks {
   std::vector<ConnectionId> select_connections(TimePoint now);
 
   // Each returns true if connection is one of this object's.
-  bool has_connection(ConnectionId connection) const;
   bool handle_connected(ConnectionId connection, const PeerInfo& peer);
   bool handle_response(ConnectionId connection);
   bool handle_closed(ConnectionId connection);

@@ -32,9 +32,8 @@ std::vector<Bytes> serialize_list(const std::vector<Element>& elements) {
 
 }  // namespace
 
-void SeatExchange::set_membership(std::shared_ptr<const Membership> membership) {
-  membership_ = std::move(membership);
-  registrars_.set_membership(*membership_);
+void SeatExchange::set_membership(const Membership& membership) {
+  registrars_.set_membership(membership);
 }
 
 void SeatExchange::report_seats(TimePoint now, const std::vector<Seat>& seats) {

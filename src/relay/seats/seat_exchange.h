@@ -21,12 +21,9 @@ class SeatExchange : public StateMachine {
         evict_sessions_(std::move(evict_sessions)),
         registrars_(transport, own_name) {}
 
-  void set_membership(std::shared_ptr<const Membership> membership);
+  void set_membership(const Membership& membership);
   // Call for each seat of this relay once per SeatReport::interval.
   void report_seats(TimePoint now, const std::vector<Seat>& seats);
-  bool is_registrar_connection(ConnectionId connection) const {
-    return registrars_.has_connection(connection);
-  }
 
   // Each returns true if the event concerns no other part of the relay.
   bool handle_connected(ConnectionId connection, const PeerInfo& peer);
@@ -42,7 +39,6 @@ class SeatExchange : public StateMachine {
   EvictionCallback evict_sessions_;
   RegistrarLinks registrars_;
   SeatRegistry registry_;
-  std::shared_ptr<const Membership> membership_;
   std::set<ConnectionId> incoming_relays_;
   SeatRegistry::EvictionsByRelay pending_responses_;
   TimePoint response_time_ = no_timeout;

@@ -38,7 +38,8 @@ bool append_contact(const RelayContact& contact, RelayList& list, std::size_t& l
 }  // namespace
 
 void ViewerDirectory::apply_configuration(const ShardConfiguration& configuration) {
-  if (std::exchange(membership_, configuration.membership) != configuration.membership) {
+  if (const auto previous = std::exchange(membership_, configuration.membership);
+      previous != membership_ && (!previous || previous->nodes != membership_->nodes)) {
     apply_membership(*membership_);
   }
   std::vector<StageListEntry> stages;

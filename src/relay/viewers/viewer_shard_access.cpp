@@ -72,7 +72,6 @@ void ViewerShard::evict_sessions(TimePoint now, const std::vector<Eviction>& evi
   // By ticket and viewer id, since each request of a viewer gets another reservation.
   std::set<std::pair<std::string_view, std::uint64_t>> displaced_viewers;
   for (const Eviction& eviction : evictions) {
-    // A revocation counts only with its signature, which the RevocationFetcher obtains.
     if (eviction.cause == EvictionCause::Moved) {
       moved_ids.insert(eviction.id.reservation_id);
     } else if (eviction.cause == EvictionCause::Displaced) {

@@ -62,14 +62,13 @@ class LogHistory {
   }
 
   void give_revocation() {
-    append_entry(*revocation_author_, make_revocation(
-        std::to_string(random_.draw_index(20)),
-        random_.draw_bernoulli(0.5) ? std::optional<Duration>(now_ + 100s) : std::nullopt));
+    append_entry(*revocation_author_,
+                 make_revocation(std::to_string(random_.draw_index(20)),
+                                 random_.draw_bernoulli(0.5) ? std::optional<Duration>(now_ + 100s)
+                                                             : std::nullopt));
   }
 
-  void write_checkpoint() {
-    append_checkpoints(get_store(), random_.draw_bits(), get_wall_time());
-  }
+  void write_checkpoint() { append_checkpoints(get_store(), random_.draw_bits(), get_wall_time()); }
 
   void restart_control_node() {
     author_ = make_test_author(random_.draw_bits());
@@ -118,8 +117,12 @@ TEST(LogHistory, EveryReplicaEndsWithTheHeadsOfAllCommands) {
     for (const CommandLog& replica : history.replicas) {
       ASSERT_EQ(replica.get_all_heads(), store.get_all_heads()) << "seed " << seed;
       ASSERT_EQ(replica.get_digest(), store.get_digest()) << "seed " << seed;
-      ASSERT_EQ(replica.get_revocations().list_revocations(), store.get_revocations().list_revocations()) << "seed " << seed;
-      ASSERT_EQ(replica.get_revocations().get_expiry_horizon(), store.get_revocations().get_expiry_horizon()) << "seed " << seed;
+      ASSERT_EQ(replica.get_revocations().list_revocations(),
+                store.get_revocations().list_revocations())
+          << "seed " << seed;
+      ASSERT_EQ(replica.get_revocations().get_expiry_horizon(),
+                store.get_revocations().get_expiry_horizon())
+          << "seed " << seed;
     }
     for (const auto& [key, expected_heads] : compute_expected_heads(history.entries)) {
       const std::span<const LogEntry> heads = store.get_heads(key);
@@ -128,10 +131,12 @@ TEST(LogHistory, EveryReplicaEndsWithTheHeadsOfAllCommands) {
         continue;
       }
       for (const LogEntry& entry : expected_heads) {
-        const Revocation revocation = parse_fields<std::vector<Revocation>>(entry.command.payload)->at(0);
+        const Revocation revocation =
+            parse_fields<std::vector<Revocation>>(entry.command.payload)->at(0);
         const RevocationSet& revocations = store.get_revocations();
-        ASSERT_TRUE(revocations.contains_ticket(revocation.ticket_id) ||
-                    (revocation.expiry_time && revocation.expiry_time <= revocations.get_expiry_horizon()))
+        ASSERT_TRUE(
+            revocations.contains_ticket(revocation.ticket_id) ||
+            (revocation.expiry_time && revocation.expiry_time <= revocations.get_expiry_horizon()))
             << "seed " << seed;
       }
     }

@@ -4,7 +4,9 @@ namespace voxcast {
 namespace {
 
 struct NullNode : Transport, ConnectionHandler {
-  ConnectionId open_connection(TimePoint, const Address&, TransportKind, Role) override { return 1; }
+  ConnectionId open_connection(TimePoint, const Address&, TransportKind, Role) override {
+    return 1;
+  }
   void send_message(ConnectionId, std::span<const ByteSpan> parts) override {
     if (parts[0].size() > max_datagram_message_size) std::abort();
   }

@@ -121,7 +121,8 @@ TEST_F(LogPeersTest, ARelayThatMissedACheckpointCatchesUp) {
   network.run_for(5s);
   drop_messages(0);
   network.run_for(3s);
-  for (const LogReplica& replica : replicas) EXPECT_EQ(replica.get_log().get_digest(), log.get_digest());
+  for (const LogReplica& replica : replicas)
+    EXPECT_EQ(replica.get_log().get_digest(), log.get_digest());
 }
 
 TEST_F(LogPeersTest, NoRelayKeepsASourceAfterTheRootsHaveLostTheStore) {

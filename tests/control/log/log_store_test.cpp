@@ -71,7 +71,8 @@ void run_history(std::uint64_t seed, bool rolls_back) {
   ASSERT_GT(cluster.confirmed_ids.size(), 10U);
   for (const std::string& id : cluster.confirmed_ids)
     EXPECT_TRUE(stored.get_revocations().contains_ticket(id)) << id;
-  for (const LogStore& node : cluster.nodes) EXPECT_EQ(node.get_log().get_digest(), stored.get_digest());
+  for (const LogStore& node : cluster.nodes)
+    EXPECT_EQ(node.get_log().get_digest(), stored.get_digest());
   // Every signature is valid, so no two commands have taken one id.
   CommandLog copy = make_test_log();
   copy_missing_commands(stored, copy);

@@ -116,7 +116,9 @@ TEST_F(LegacyImportTest, ANodeAppliesItsOldFileUntilAControlNodeAnswers) {
 
 TEST_F(LegacyImportTest, ARelaysSignedCopyRestoresAnEmptyStoreAndIsThenReplacedByTheLog) {
   const std::string text = format_snapshot("relay");
-  handle_change = [&] { EXPECT_NE(find_node(followers.back().get_membership(), "added"), nullptr); };
+  handle_change = [&] {
+    EXPECT_NE(find_node(followers.back().get_membership(), "added"), nullptr);
+  };
   start_node(Role::Relay, "relay", make_disk(text, {sign_snapshot(text)}));
   expect_stored_records();
   const NodeDisk disk = stop_last_node();

@@ -174,7 +174,7 @@ TEST_F(SeatExchangeTest, SlowServes20000ViewersOn200Relays) {
   for (const NodeRecord& node : membership.nodes) {
     ReportingRelay& relay =
         reporters.try_emplace(node.name, network.get_host(node.name)).first->second;
-    relay.exchange.set_membership(shared_membership);
+    relay.exchange.set_membership(*shared_membership);
     relay.report_time = TimePoint(from_seconds(random.draw_uniform()));
     while (relay.seats.size() < 100) add_seat(relay, "seat-" + std::to_string(random.draw_bits()));
   }

@@ -22,18 +22,20 @@ TimeServiceOptions make_time_service_options(const SimulatedNode& node) {
 RoleProcess::RoleProcess(SimulatedNode& node)
     : Process(node.endpoint),
       node_(node),
-      follower_(http, {.control_addresses = get_control_addresses(),
-                       .own_record = *find_node(node.environment.initial_membership, node.plan.name),
-                       .configuration = node.environment.initial_membership,
-                       .signer = make_simulated_signer(node.plan.role, node.plan.name),
-                       .saved = {node.saved_batches},
-                       .storage = this,
-                       .handle_change = [this] { handle_membership_change(); }}) {
+      follower_(http,
+                {.control_addresses = get_control_addresses(),
+                 .own_record = *find_node(node.environment.initial_membership, node.plan.name),
+                 .configuration = node.environment.initial_membership,
+                 .signer = make_simulated_signer(node.plan.role, node.plan.name),
+                 .saved = {node.saved_batches},
+                 .storage = this,
+                 .handle_change = [this] { handle_membership_change(); }}) {
   add_state_machine(follower_);
 }
 
 TimebaseOptions RoleProcess::get_timebase_options() const {
-  return {.wall_clock_offset = node_.get_wall_time() - node_.machine.get_local_time().time_since_epoch(),
+  return {.wall_clock_offset =
+              node_.get_wall_time() - node_.machine.get_local_time().time_since_epoch(),
           .persisted_time = node_.saved_cluster_time,
           .time_service = make_time_service_options(node_)};
 }

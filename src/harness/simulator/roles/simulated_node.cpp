@@ -29,7 +29,7 @@ DocumentSigner make_simulated_signer(Role role, const NodeName& name) {
   constexpr std::size_t signature_size = 520;
   const auto sign_text = [role, name](std::string_view text) {
     std::string signature = static_cast<char>(role) + name + '\0' +
-                          std::to_string(Random(0).derive_stream(text).draw_bits());
+                            std::to_string(Random(0).derive_stream(text).draw_bits());
     signature.resize(signature_size);
     return Result(signature);
   };
@@ -38,7 +38,8 @@ DocumentSigner make_simulated_signer(Role role, const NodeName& name) {
     if (signature.size() == signature_size) {
       const CertificateIdentity signer{static_cast<Role>(signature[0]),
                                        NodeName(signature.substr(1, signature.find('\0', 1) - 1))};
-      if (*make_simulated_signer(signer.role, signer.name).sign_text(text) == signature) return signer;
+      if (*make_simulated_signer(signer.role, signer.name).sign_text(text) == signature)
+        return signer;
     }
     return make_error(ErrorCode::PermissionDenied, "the document's signature is invalid");
   };
