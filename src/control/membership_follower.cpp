@@ -32,12 +32,11 @@ CommandLog load_log(MembershipFollowerOptions& options) {
 
 Membership select_defaults(const CommandLog& log, const MembershipFollowerOptions& options) {
   const std::optional<LegacySnapshot>& legacy = options.saved.legacy_snapshot;
-  if (legacy && !legacy->membership.nodes.empty()) return legacy->get_current_membership();
+  if (legacy && !legacy->membership.nodes.empty()) return legacy->membership;
   if (!log.get_heads({CommandKind::Node, options.own_record.name}).empty()) return {};
   Membership defaults = options.configuration;
   // A stages.json of 0.2.0, whose membership.json is lost.
-  if (legacy && !legacy->membership.stages.empty())
-    defaults.stages = legacy->get_current_membership().stages;
+  if (legacy && !legacy->membership.stages.empty()) defaults.stages = legacy->membership.stages;
   return defaults;
 }
 

@@ -75,7 +75,7 @@ bool MembershipView::update_stage(const StageName& name, bool defers_live) {
   const StageRecord* default_stage = find_stage(defaults_, name);
   std::optional<StageRecord> stage = find_stage_settings(log_, name);
   if (!has_head && default_stage != nullptr) stage = *default_stage;
-  const bool is_removed = has_head && !stage;
+  const bool is_removed = stage ? stage->is_removed : has_head;
   if (is_removed) stage = StageRecord{.name = name, .state = StageState::Ended};
   if (stage) {
     // The file of an earlier release has a state that the log does not have yet.

@@ -9,6 +9,7 @@ namespace voxcast {
 class MembershipView {
  public:
   // A node or stage of defaults counts while log has no command for it, until drop_defaults().
+  // defaults.stages includes the tombstones.
   MembershipView(const CommandLog& log, Membership defaults);
 
   // These return true on a change. With defers_live, a stage that would go on air keeps its record

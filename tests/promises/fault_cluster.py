@@ -208,10 +208,10 @@ class FaultCluster:
         self.signal_nodes([node], signal.SIGCONT)
 
     def corrupt_state_files(self, node):
-        """Damages every file of the node except recordings: JSON state, and etcd's log and database."""
+        """Damages every file of the node except recordings: JSON state, the command log, and etcd's log and database."""
         generator = self.corruption_generator
         for path in sorted((self.directory / "data" / node).rglob("*")):
-            if path.suffix not in [".json", ".wal"] and path.name != "db":
+            if path.suffix not in [".json", ".bin", ".wal"] and path.name != "db":
                 continue
             contents = bytearray(path.read_bytes())
             offset = generator.randrange(len(contents.rstrip(b"\0")) or 1)  # etcd preallocates its files.

@@ -1,9 +1,11 @@
 """Runs `voxcast up` and the other commands the way a user does."""
 
+import http.client
 import json
 import os
 import random
 import signal
+import ssl
 import subprocess
 import time
 from pathlib import Path
@@ -78,6 +80,17 @@ class LocalCluster:
 
     def get_node(self, name):
         return next((node for node in self.get_status()["nodes"] if node["name"] == name), {})
+
+    def fetch_node_stages(self, name: str) -> list[dict]:
+        """Returns the stage records of the node's own log, or none while it does not answer."""
+        context = ssl.create_default_context(cafile=self.credentials / "ca.crt")
+        context.load_cert_chain(self.credentials / "operator/node.crt", self.credentials / "operator/node.key")
+        connection = http.client.HTTPSConnection(self.get_node(name)["address"], context=context, timeout=30)
+        try:
+            connection.request("GET", "/membership")
+            return json.load(connection.getresponse())["membership"]["stages"]
+        except ConnectionError:
+            return []
 
     def get_process_id(self, name):
         return wait_until(lambda: self.get_node(name).get("process_id"))

@@ -94,8 +94,8 @@ def test_a_lone_control_node_takes_no_change_while_the_others_are_down(new_clust
     cluster = new_cluster
     cluster.start_command("relay", "--name", "relay-1")
     cluster.run_command("stage", "add", "first")
-    cache_path = cluster.directory / "data/relay-1/membership.json"
-    wait_until(lambda: cache_path.exists() and '"first"' in cache_path.read_text())
+    cache_path = cluster.directory / "data/relay-1/commands.bin"
+    wait_until(lambda: cache_path.exists() and b'"first"' in cache_path.read_bytes())
     for process in control_processes.values():
         stop_process(process)
     start_lone_control_node(cluster)
@@ -250,8 +250,7 @@ def test_a_command_while_no_node_runs_takes_effect_after_the_last_capture(new_cl
     cluster.start_command("encoder", "--name", "encoder-1")
 
     def find_ended_stage():
-        cache = json.loads((cluster.directory / "data/encoder-1/membership.json").read_text())
-        return next((stage for stage in cache["contents"]["membership"]["stages"] if stage["state"] == "ended"), None)
+        return next((stage for stage in cluster.fetch_node_stages("encoder-1") if stage["state"] == "ended"), None)
 
     assert wait_until(find_ended_stage)["state_change_time"] > stop_time_s * 10**6
 
@@ -265,9 +264,8 @@ def test_going_live_dates_a_live_state_from_the_configuration(new_cluster):
     wait_until_ready(cluster, CONTROL_NAMES)
     cluster.run_command("stage", "live", "main")
     cluster.start_command("relay", "--name", "relay-1")
-    cache_path = cluster.directory / "data/relay-1/membership.json"
-    wait_until(cache_path.exists)
-    assert json.loads(cache_path.read_text())["contents"]["membership"]["stages"][0]["state_change_time"] > 0
+    wait_until((cluster.directory / "data/relay-1/commands.bin").exists)
+    assert wait_until(lambda: cluster.fetch_node_stages("relay-1"))[0]["state_change_time"] > 0
 
 
 def test_status_reports_the_expiry_of_the_web_certificate_that_is_served(new_cluster, control_processes):

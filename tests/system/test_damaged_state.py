@@ -34,8 +34,8 @@ class Show:
         self.frames = wait_until(self.list_frames)
 
     def wait_for_state_files(self):
-        for name in ["membership.json", "timebase.json"]:
-            wait_until(lambda: len(list(self.data.glob(f"*/{name}"))) == 8)
+        for pattern in ["membership.*", "timebase.json"]:  # An earlier release writes membership.json.
+            wait_until(lambda: len({path.parent for path in self.data.glob(f"*/{pattern}")}) == 8)
 
     def list_frames(self):
         return read_json_lines(self.cluster.run_command("replay", "frames", "--json", check=False).stdout)
@@ -98,6 +98,13 @@ def advance_times(path, checksum):
     path.write_text(text)
 
 
+def write_legacy_membership(path):
+    """Writes the file of a release up to 0.2.0, with a stale checksum."""
+    stage = {"name": "main", "state": "live", "state_change_time": int(time.time() * 10**6)}
+    contents = json.dumps({"store_id": "1", "revision": 1, "membership": {"nodes": [], "stages": [stage]}})
+    path.write_text(f'{{"checksum":"{0:016x}","contents":{contents}}}\n')
+
+
 def damage_at_random(generator, path):
     size = max(1, len(path.read_bytes().rstrip(b"\0")))
     kind = generator.choice(["bits", "zeros", "noise", "truncation", "removal"])
@@ -133,15 +140,35 @@ def show(shared_show):
 def test_a_wrong_time_in_one_file_does_not_spread(show, file_name):
     name = "relay-2" if file_name == "membership.json" else "rig-1"
     path = show.data / name / file_name
+
+    def damage_file(path, checksum):
+        if file_name == "membership.json":
+            write_legacy_membership(path)
+        advance_times(path, checksum)
+
     for checksum in ["valid", "stale"]:
-        show.restart_node(name, lambda: advance_times(path, checksum))
+        show.restart_node(name, lambda: damage_file(path, checksum))
         show.assert_is_intact()
     assert [file.name for file in show.data.rglob("*.damaged-*")] == [f"{file_name}.damaged-1"]
 
     show.cluster.stop_nodes()
-    advance_times(show.data / "encoder-1" / file_name, "absent")
+    damage_file(show.data / "encoder-1" / file_name, "absent")
     show.cluster.start_nodes()
     show.assert_is_intact()
+
+
+def test_a_flipped_bit_in_each_log_file_does_not_spread(show):
+    paths = [show.data / "relay-2" / name for name in ["commands.bin", "membership.bin"]]
+
+    def flip_bits():
+        for path in paths:
+            offset = path.stat().st_size - 600  # In the last command.
+            overwrite_bytes(path, offset, bytes([path.read_bytes()[offset] ^ 1]))
+
+    show.restart_node("relay-2", flip_bits)
+    show.assert_is_intact()
+    assert sorted(show.data.rglob("*.damaged-*")) == [Path(f"{path}.damaged-1") for path in paths]
+    assert show.cluster.fetch_node_stages("relay-2") == show.cluster.fetch_node_stages("relay-1")
 
 
 def test_a_flipped_bit_in_one_etcd_database_does_not_spread(show):
@@ -180,10 +207,10 @@ def test_survives_random_damage_to_each_state_file_of_each_role(show, seed):
         show.wait_for_state_files()
         show.cluster.stop_nodes()
         patterns_by_role = {
-            "rig": ["*.json"],
+            "rig": ["*.json", "*.bin"],
             "encoder": ["*"],
             "relay": ["*"],
-            "archive": ["*.json"] if etcd_pattern == "db" else ["*"],
+            "archive": ["*.json", "*.bin"] if etcd_pattern == "db" else ["*"],
             "control": [etcd_pattern, "*.snap"],
         }
         for role, patterns in patterns_by_role.items():
@@ -217,5 +244,5 @@ def test_migrates_the_data_of_the_previous_release(new_cluster, monkeypatch, is_
     new_cluster.start_nodes()
     show.assert_is_intact()
     assert not list(show.data.rglob("*.damaged-*"))
-    [stage] = json.loads((show.data / "relay-1/membership.json").read_text())["contents"]["membership"]["stages"]
+    [stage] = new_cluster.fetch_node_stages("relay-1")
     assert 0 < stage["state_change_time"] < (time.time() + 300) * 10**6

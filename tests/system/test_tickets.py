@@ -114,9 +114,10 @@ def test_a_relay_with_an_old_disk_refuses_a_revoked_ticket_without_etcd(new_clus
     cluster = new_cluster
     cluster.start_nodes(*SMALLEST_SCENE)
     relay, ticket = cluster.get_node("relay-1"), sign_ticket(cluster)
-    path = cluster.directory / "data/relay-1/membership.json"
+    path = cluster.directory / "data/relay-1/commands.bin"
     old_contents = wait_until(lambda: path.exists() and path.read_bytes())
     cluster.run_command("ticket", "revoke", ticket)
+    wait_until(lambda: path.read_bytes() != old_contents)
     with pause_control_nodes(cluster):
         os.kill(relay["process_id"], signal.SIGSTOP)
         path.write_bytes(old_contents)

@@ -15,7 +15,7 @@ using namespace store_keys;
 constexpr Duration refresh_interval = 400ms;
 constexpr Duration retry_interval = 100ms;
 constexpr std::size_t max_entry_size = std::size_t{128} * 1024;  // etcd takes 1.5 MiB.
-constexpr std::int64_t entries_per_read = 16;
+constexpr std::int64_t max_read_count = 16;
 constexpr std::size_t max_delete_count = 100;  // Below the store's limit for one transaction.
 
 std::string make_entry_key(std::uint64_t index) {
@@ -138,8 +138,10 @@ Task<Status> LogStore::read_entries() {
                                      {log_end_key},
                                      {.begin = make_entry_key(position_.next_index),
                                       .end = make_prefix_range(log_entry_prefix).end,
-                                      .limit = entries_per_read}}};
+                                      .limit = read_count_}}};
     const Result<TransactionResult> result = co_await store_.await_transaction(read);
+    // A starved etcd may not return many entries within the timeout.
+    read_count_ = result ? std::min(read_count_ + 1, max_read_count) : 1;
     if (!result) co_return make_error(ErrorCode::Unavailable, result.error().message);
     std::vector<Entry> entries;
     for (const KeyValue& stored : result->reads[3]) {
@@ -163,7 +165,7 @@ Task<Status> LogStore::read_entries() {
       if (entry.is_checkpoint_part) checkpoint_batches_.clear();
       add_entry(std::move(entry));
     }
-    if (std::ssize(entries) == entries_per_read) continue;
+    if (std::ssize(entries) == read.reads[3].limit) continue;
     position_.end_revision = end.empty() ? 0 : result->reads[2][0].revision;
     is_initialized_ = !store_id_.empty() && result->reads[1].empty();
     co_return Status();

@@ -110,6 +110,7 @@ class LogStore : public StateMachine {
   std::uint64_t notified_change_count_ = 0;
   std::vector<CommandAuthor> authors_;  // Indexed by is_revocation_kind().
   Position position_;
+  std::int64_t read_count_ = 1;  // The limit of the next read of entries.
   std::string store_id_;
   bool is_initialized_ = false;
   std::uint64_t quorum_epoch_ = 0;

@@ -87,12 +87,11 @@ void import_stage(const StageRecord& stage, const CommandLog& log, const ImportO
       stage.state_change_time.time_since_epoch() > max_imported_time)
     return;
   // First, so that no node applies the settings' initial state meanwhile.
-  std::vector<StageEntry> entries;
-  for (const CommandBatch& batch : log.list_stage_batches(stage.name))
-    entries.push_back(parse_stage_entry(batch));
-  if (const auto entry =
-          make_migration_command(stage, StageLog(std::move(entries)), options.restores_live_state))
-    commands.push_back(make_stage_batch(stage.name, *entry).commands[0]);
+  if (options.is_store || stage.state_change_time != ClusterTime()) {
+    if (const auto entry = make_migration_command(stage, read_stage_log(log, stage.name),
+                                                  options.restores_live_state))
+      commands.push_back(make_stage_batch(stage.name, *entry).commands[0]);
+  }
 
   const CommandKey key{CommandKind::StageSettings, stage.name};
   const Duration wall_time = get_settings_time(stage);

@@ -50,7 +50,6 @@ class LegacyImportTest : public ControlFixture {
     EXPECT_EQ(find_node(membership, "configured"), nullptr);
     ASSERT_EQ(membership.stages.size(), 1U);
     EXPECT_EQ(membership.stages[0].state, StageState::Hold);
-    EXPECT_EQ(membership.stages[0].state_change_time, ClusterTime(5s));
     EXPECT_EQ(membership.stages[0].frame_rate_hz, 25);
     EXPECT_EQ(membership.removed_stages.size(), 1U);
   }
