@@ -5,12 +5,10 @@
 
 #include "archive/stage_history.h"
 #include "cluster/outbound/gateway_routes.h"
-#include "control/control_routes.h"
-#include "control/stage_record.h"
 #include "node/provisioning.h"
+#include "operator/stage_route_stub.h"
 #include "runtime/clock.h"
 #include "runtime/temporary_directory.h"
-#include "support/expected_failure.h"
 
 namespace voxcast {
 namespace {
@@ -47,11 +45,12 @@ class StageControlTest : public testing::Test {
 
   StageRecord& get_stage() { return snapshot_.membership.stages[0]; }
 
-  Status set_state(StageState state) {
-    return client_->run_task(set_stage_state(*client_, "main", state));
+  Status set_state(StageState state, std::optional<StageCondition> condition = std::nullopt) {
+    return client_->run_task(set_stage_state(*client_, "main", state, condition));
   }
 
   double cluster_time_s = 100;
+  std::function<void()> handle_request = [] {};  // Before a change is stored.
   std::function<void(StageRecord&)> handle_stored_change = [](StageRecord&) {};
 
  private:
@@ -59,13 +58,16 @@ class StageControlTest : public testing::Test {
     StageRecord& stage = snapshot_.membership.stages[0];
     if (request.target == gateway_routes::list_nodes)
       return {.body = gateway_routes::serialize_body(OutboundNodeList{})};
-    if (request.target == control_routes::poll_membership)
+    if (request.target == control_routes::get_membership)
       return {.body = format_membership_json(snapshot_)};
-    if (request.target == control_routes::put_stage) {
-      const StageRecord change = parse_membership_json<StageStateRequest>(request.body)->stage;
-      record_state_change(stage, change.state, change.state_change_time);
-      handle_stored_change(stage);
-      return {};
+    if (request.target == control_routes::await_command)
+      return {.body = serialize_fields(std::vector<NodeName>())};
+    const bool is_change = request.target == stage_routes::change_state;
+    if (is_change) handle_request();
+    if (const auto response =
+            serve_stage_route(request, snapshot_.membership.stages, from_seconds(cluster_time_s))) {
+      if (is_change && response->status == 200) handle_stored_change(stage);
+      return *response;
     }
     if (request.target != "/status") return {.status = 404};
     const nlohmann::json stage_status = {
@@ -99,7 +101,7 @@ TEST_F(StageControlTest, LiveIsStoredOnceOverAnInitialLiveState) {
 TEST_F(StageControlTest, AnOvertakenChangeSaysThatItWasReplacedAndBlamesNoRelay) {
   ASSERT_TRUE(hold_stage());
   handle_stored_change = [](StageRecord& stage) {
-    record_state_change(stage, StageState::Ended, stage.state_change_time + 1ms);
+    append_stage_command(stage, StageState::Ended, stage.state_change_time + 1ms);
   };
   const Status status = hold_stage();
   ASSERT_FALSE(status);
@@ -121,15 +123,42 @@ TEST_F(StageControlTest, AShowWaitsForTheEndOfTheSecondInWhichThePreviousOneWasL
 
 TEST_F(StageControlTest, AShowDoesNotStartLongBeforeItsCommandIsStored) {
   get_stage().state = StageState::Ended;
-  // The commit stalls from second 100 to 104, so no encoder records before that.
-  handle_stored_change = [&](StageRecord&) { cluster_time_s = 104; };
+  // The control node stalls from second 100 to 104, so no encoder records before that.
+  handle_request = [&] { cluster_time_s = 104; };
   ASSERT_TRUE(make_stage_live());
-  const auto shows = StageHistory("main", {}, &get_stage()).derive_shows({{"main", 104, 110}});
+  const auto shows = StageHistory(make_stage_timeline("main", {}, &get_stage()))
+                         .derive_shows({{"main", 104, 110}});
   ASSERT_EQ(shows.size(), 1U);
-  VOXCAST_EXPECT_FAILURE("T29-8", [&] {
-    EXPECT_GE(get_interval_start(shows[0].first_interval_index),
-              ClusterTime(104s) - max_startup_duration);
-  });
+  EXPECT_GE(get_interval_start(shows[0].first_interval_index),
+            ClusterTime(104s) - max_startup_duration);
+}
+
+TEST_F(StageControlTest, AStalledClickPutsNoHeldStageOnAir) {
+  ASSERT_TRUE(hold_stage());
+  const StageCondition expired{.expected_change_time = get_stage().state_change_time,
+                               .deadline = get_monotonic_time()};
+  EXPECT_FALSE(set_state(StageState::Live, expired));
+  EXPECT_EQ(get_stage().state, StageState::Hold);
+  EXPECT_TRUE(set_state(StageState::Ended, expired));
+}
+
+TEST_F(StageControlTest, ARequestToGoLiveIsNotRepeatedAfterAHoldHasOvertakenIt) {
+  ASSERT_TRUE(hold_stage());
+  handle_request = [&] { append_stage_command(get_stage(), StageState::Hold, ClusterTime(1s)); };
+  const Status status = make_stage_live();
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::Conflict);
+  EXPECT_EQ(get_stage_log(get_stage().log).get_entries().size(), 2U);
+}
+
+TEST_F(StageControlTest, ARequestToGoLiveIsRepeatedAfterANodeHasRestoredAnOldCommand) {
+  get_stage().state = StageState::Rehearsal;
+  handle_request = [&] {
+    if (!get_stage().log.pointer)
+      append_stage_command(get_stage(), StageState::Ended, ClusterTime(1s));
+  };
+  ASSERT_TRUE(make_stage_live());
+  EXPECT_EQ(get_stage().state, StageState::Live);
 }
 
 }  // namespace

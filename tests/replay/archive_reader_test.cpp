@@ -15,6 +15,7 @@
 #include "control/control_routes.h"
 #include "control/log/test_stage_log.h"
 #include "node/provisioning.h"
+#include "operator/stage_route_stub.h"
 #include "replay/archive_export.h"
 #include "replay/archive_verifier.h"
 #include "replay/frame_listing.h"
@@ -64,7 +65,8 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
 
   void add_relay_without_stages() {
     membership.nodes.push_back({.name = "relay", .role = Role::Relay});
-    start_server("relay", Role::Relay, [](const HttpRequest&) {
+    start_server("relay", Role::Relay, [](const HttpRequest& request) {
+      if (request.target == control_routes::await_command) return HttpResponse{.status = 404};
       return HttpResponse{.body = R"({"is_ready": true, "is_overloaded": false, "stages": []})"};
     });
   }
@@ -177,21 +179,10 @@ class ArchiveReaderTest : public testing::Test, protected VirtualArchive {
         });
   }
 
-  // Only the last stage can be changed.
-  void apply_stage_command(const HttpRequest& request) {
-    if (request.target == control_routes::put_stage_settings)
-      copy_stage_settings(*parse_membership_json<StageRecord>(request.body),
-                          membership.stages.back());
-    if (request.target != control_routes::put_stage) return;
-    const StageRecord record = parse_membership_json<StageStateRequest>(request.body)->stage;
-    if (membership.stages.back().name != record.name) membership.stages.emplace_back();
-    membership.stages.back() = record;
-  }
-
   HttpResponse serve_membership(const HttpRequest& request) {
     if (request.target == "/status") return {.body = R"({"is_ready": true})"};
-    apply_stage_command(request);
-    if (request.target != control_routes::poll_membership)
+    if (const auto response = serve_stage_route(request, membership.stages)) return *response;
+    if (request.target != control_routes::get_membership)
       return {.body = gateway_routes::serialize_body(OutboundNodeList())};
     MembershipSnapshot snapshot{.membership = membership};
     snapshot.membership.nodes.push_back({.name = "control", .role = Role::Control});
