@@ -30,6 +30,18 @@ bool is_within_archive(const Transaction& transaction) {
          std::ranges::all_of(transaction.reads, is_allowed_range);
 }
 
+// Such a checkpoint would refuse tickets that are still valid, and nothing could undo that.
+bool has_later_expiry_horizon(const std::vector<CommandBatch>& batches, Duration wall_time) {
+  for (const CommandBatch& batch : batches) {
+    for (const Command& command : batch.commands) {
+      if (!is_checkpoint(command)) continue;
+      const Result<Checkpoint> checkpoint = parse_fields<Checkpoint>(command.payload);
+      if (checkpoint && checkpoint->expiry_horizon > wall_time) return true;
+    }
+  }
+  return false;
+}
+
 Error make_permission_error(const HttpRequest& request) {
   return make_error(ErrorCode::PermissionDenied,
                     std::string(get_role_name(request.peer_role)) + " \"" + request.peer_name +
@@ -145,9 +157,11 @@ Task<Result<std::string>> ControlService::poll_log(HttpRequest request) {
     const Result<bool> is_trusted =
         co_await importer_.accepts_unsigned_records(request.peer_role, request.peer_name);
     VOXCAST_CO_RETURN_IF_ERROR(is_trusted);
+    const bool needs_signature =
+        !*is_trusted || has_later_expiry_horizon(poll->batches, options_.get_wall_time());
     const Status status = co_await log_store_.store_batches(
         std::exchange(poll->batches, {}),
-        *is_trusted ? BatchTrust::Trusted : BatchTrust::Untrusted);
+        needs_signature ? BatchTrust::Untrusted : BatchTrust::Trusted);
     // A batch that is invalid counts as absent.
     if (!status && status.error().code == ErrorCode::Unavailable) co_return status.error();
   }

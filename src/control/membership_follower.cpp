@@ -15,6 +15,8 @@ constexpr Duration poll_timeout = control_routes::max_poll_duration + 1500ms;
 // Bounds the time for which its sources can withhold a command from a relay.
 constexpr Duration source_check_interval = 60s;
 constexpr Duration transfer_timeout = 10s;
+// A peer that announces commands without sending them keeps no stage off air for longer.
+constexpr Duration max_live_deferral = 3s;
 // If every relay has restarted, both timeouts count toward the 2 s of P3.
 constexpr Duration control_timeout = 100ms, peer_timeout = 700ms;
 constexpr std::size_t max_peer_count_per_role = 3;
@@ -79,12 +81,25 @@ void MembershipFollower::handle_log_change(const std::set<CommandKey>& keys) {
   const bool has_changed = view_.apply_changes(keys, /*defers_live=*/replica_.is_catching_up());
   update_position();
   if (has_changed) publish_membership();
+  if (!view_.has_deferred_stage()) {
+    deferral_.reset();
+  } else if (!deferral_) {
+    deferral_ = std::make_unique<TaskGroup>();
+    deferral_->start_task(end_deferral());
+  }
   std::erase_if(waiters_, [this](const std::weak_ptr<Waiter>& entry) {
     const std::shared_ptr<Waiter> waiter = entry.lock();
     if (waiter && !waiter->condition()) return false;
     if (waiter) timer_.start_timer(0us, waiter->resume);
     return true;
   });
+}
+
+Task<Status> MembershipFollower::end_deferral() {
+  while (true) {
+    co_await timer_.sleep_for(max_live_deferral);
+    if (view_.apply_changes({})) publish_membership();
+  }
 }
 
 // A role recomputes its topology, at a cost that grows with the cluster, so changes of only the

@@ -71,6 +71,7 @@ class MembershipFollower : public StateMachine {
   Task<Status> wait_until(std::function<bool()> condition, Duration timeout);
   void set_store_connection(bool has_connection);
   void handle_log_change(const std::set<CommandKey>& keys);
+  Task<Status> end_deferral();
   void publish_membership();
   void update_membership();
   void update_position();
@@ -89,6 +90,7 @@ class MembershipFollower : public StateMachine {
   std::optional<std::size_t> refused_count_;  // Of an import whose commands have not arrived yet.
   std::vector<std::weak_ptr<Waiter>> waiters_;
   TaskTimer timer_;
+  std::unique_ptr<TaskGroup> deferral_;  // Runs end_deferral() while the view defers a stage.
   TaskGroup tasks_;
 };
 

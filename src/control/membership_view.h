@@ -17,6 +17,7 @@ class MembershipView {
   bool apply_changes(const std::set<CommandKey>& keys, bool defers_live = false);
   bool drop_defaults();
 
+  bool has_deferred_stage() const { return !deferred_stages_.empty(); }
   const Membership& get_membership() const { return membership_; }
 
  private:

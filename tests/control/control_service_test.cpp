@@ -169,6 +169,25 @@ TEST_F(ControlServiceTest, AnEncodersOrArchiveNodesKeyCannotRevokeATicket) {
   EXPECT_TRUE(list_revoked_tickets(get_stored_log()).empty());
 }
 
+TEST_F(ControlServiceTest, AnUnsignedBackupCannotRefuseTheTicketsThatAreStillValid) {
+  const Command checkpoint{
+      .key = {CommandKind::RevocationCheckpoint},
+      .payload = serialize_fields(Checkpoint{.expiry_horizon = get_wall_time() + 100h})};
+  start_node(Role::Encoder, "encoder", {sign_run(1, {checkpoint}, Role::Encoder)});
+  EXPECT_EQ(get_stored_log().get_revocations().get_expiry_horizon(), 0s);
+}
+
+TEST_F(ControlServiceTest, ADownloadThatNeverEndsKeepsNoStageOffAirForLong) {
+  MembershipFollower& encoder = start_node(Role::Encoder, "encoder");
+  encoder.get_replica().set_links({.has_store_connection = true, .download_count = 1});
+  store_batches(sign_run(
+      1, {make_settings_command(get_stored_log(), {"main", StageState::Live}, min_command_time)}));
+  clock.advance_by(2s);
+  EXPECT_EQ(encoder.get_membership().stages.at(0).state, StageState::Rehearsal);
+  clock.advance_by(1s);
+  EXPECT_EQ(encoder.get_membership().stages.at(0).state, StageState::Live);
+}
+
 TEST_F(ControlServiceTest, ABackupOnAMachineWithAnotherNameRestoresNoLostMachine) {
   revoke_tickets({"refunded"});
   ASSERT_EQ(send_request(control_routes::remove_node, "configured")->status, 200);

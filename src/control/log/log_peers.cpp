@@ -136,7 +136,7 @@ void LogPeers::compare_logs(Link& link) const {
   if (!link.status || link.status->digest != log_.get_digest()) return;
   link.acknowledged_count = log_.get_change_count();
   link.received_count = std::max(link.received_count, link.status->change_count);
-  link.has_sent_invalid_batch = false;
+  link.has_failed = false;
 }
 
 void LogPeers::send_status(TimePoint now, ConnectionId connection, Link& link, bool is_probe,
@@ -224,6 +224,7 @@ void LogPeers::update_links(TimePoint now) {
       send_control_message(transport_, connection, download->pages.make_request());
       if (++download->timeout_count > max_download_timeout_count) {
         link.download.reset();
+        link.has_failed = true;
         link.download_retry_time = now + download_retry_interval;
       }
     }
@@ -245,8 +246,7 @@ void LogPeers::update_links(TimePoint now) {
 
 bool LogPeers::can_be_source(TimePoint now, const Link& link) const {
   return is_relay_ && link.is_relay && link.status && link.status->source_order &&
-         *link.status->source_order < replica_.get_position().relay_order &&
-         !link.has_sent_invalid_batch &&
+         *link.status->source_order < replica_.get_position().relay_order && !link.has_failed &&
          now < link.heard_time + (link.is_source ? source_timeout : following_probe_interval);
 }
 
@@ -303,7 +303,7 @@ bool LogPeers::owes_subtree(ConnectionId connection, const Link& link) const {
 }
 
 bool LogPeers::is_following(TimePoint now, const Link& link) const {
-  return link.is_source || !replica_.has_store_path() ||
+  return link.is_source || !is_relay_ || !link.is_relay || !replica_.has_store_path() ||
          (link.is_outgoing && now < link.connect_time + new_link_duration);
 }
 
@@ -363,15 +363,17 @@ Task<Status> LogPeers::merge_download(ConnectionId connection) {
   if (entry == links_.end()) co_return Status();
   Link& link = entry->second;
   link.download.reset();
-  if (log_.get_change_count() == change_count)
+  compare_logs(link);
+  if (log_.get_change_count() == change_count && !link.missing_sequences.empty()) {
     link.download_retry_time = last_time_ + download_retry_interval;
+    link.has_failed = true;
+  }
   for (std::size_t index = 0; index < runs.size(); ++index) {
     if (results[index] || results[index].error().code == ErrorCode::Conflict) continue;
     // It counts as absent.
     link.missing_sequences.erase(runs[index]);
-    link.has_sent_invalid_batch = true;
+    link.has_failed = true;
   }
-  compare_logs(link);
   co_return Status();
 }
 

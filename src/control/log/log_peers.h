@@ -7,8 +7,9 @@ namespace voxcast {
 
 // Runs between a node's Transport and the handler of its role, and exchanges the log on each of the
 // role's connections to another node. Both sides announce what they have, and request what they
-// lack. A relay follows up to two sources, which are usually its parents; a node without a store
-// path follows every peer. The other connections carry a status every 10 s.
+// lack. A relay follows up to two other relays, its sources, which are usually its parents, and
+// all of them while it has no store path. Its other connections to relays carry a status every 10
+// s.
 class LogPeers : public ConnectionHandler {
  public:
   LogPeers(Transport& transport, ConnectionHandler& handler, LogReplica& replica, Role own_role);
@@ -41,7 +42,7 @@ class LogPeers : public ConnectionHandler {
     Duration round_trip_time = 100ms;
     bool is_source = false;
     bool is_follower = false;              // The peer uses this node as a source, and may go on to.
-    bool has_sent_invalid_batch = false;   // Since the digests were last equal.
+    bool has_failed = false;               // A download has, since the digests were last equal.
     std::uint64_t acknowledged_count = 0;  // Of this node's changes.
     std::uint64_t received_count = 0;      // Of the peer's.
     std::map<RunId, std::uint64_t> missing_sequences;  // The peer's last commands.
