@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "control/signed_stage_state.h"
+#include "control/log/stage_log.h"
 #include "delivery/sender/backbone_sender.h"
 #include "protocol/capture_clock.h"
 
@@ -16,12 +16,10 @@ constexpr Duration expiry_check_interval = 500ms;
 // them.
 constexpr Duration max_refusal_duration = 500ms;
 
-// Returns the earliest capture time that a subscriber may receive, given the state it has
-// confirmed.
+// Returns the earliest capture time that a subscriber may receive. One that has confirmed state
+// withholds off-air media from the audience itself.
 ClusterTime get_earliest_capture_time(const StageStateVersion& state, Role role,
-                                      const StageStateVersion& confirmed_state) {
-  const bool has_confirmed_state =
-      confirmed_state == state || confirmed_state.change_time > state.change_time;
+                                      bool has_confirmed_state) {
   if (has_confirmed_state || role == Role::Archive) return ClusterTime::min();
   return state.state == StageState::Live ? state.change_time : ClusterTime::max();
 }
@@ -46,22 +44,13 @@ void BackbonePublisher::set_stages(const std::vector<StageRecord>& records) {
   });
   for (const StageRecord& record : records) {
     Stage& stage = stages_[record.name];
-    if (stage.state.merge_local(get_state_version(record))) update_subscriptions(stage);
+    const StageStateVersion state = get_state_version(record);
+    if (state == stage.state) continue;
+    stage.state = state;
+    for (Subscription* subscription : stage.subscriptions)
+      subscription->has_confirmed_state = false;
+    update_subscriptions(stage);
   }
-}
-
-void BackbonePublisher::merge_stage_state(const StageName& name, const StageStateVersion& state) {
-  Stage& stage = stages_.at(name);
-  if (stage.state.merge_remote(state)) update_subscriptions(stage);
-}
-
-bool BackbonePublisher::merge_signed_state(const SignedStageState& update) {
-  const auto stage = stages_.find(update.stage);
-  if (stage == stages_.end() ||
-      !is_authentic_update(transport_, update, stage->first, stage->second.state))
-    return false;
-  merge_stage_state(update.stage, update.state);
-  return true;
 }
 
 void BackbonePublisher::set_missing_rigs(const StageName& name, const MissingRigReport& report) {
@@ -134,8 +123,6 @@ void BackbonePublisher::handle_message(TimePoint now, ConnectionId connection, B
     handle_request(now, subscription, *request);
   } else if (const auto report = parse_message<RelayCountReport>(message)) {
     handle_relay_count(now, subscription, *report);
-  } else if (const auto update = parse_message<SignedStageState>(message)) {
-    if (merge_signed_state(*update)) listener_.handle_subscription_change(now, update->stage);
   }
 }
 
@@ -200,12 +187,6 @@ AdmissionLoad BackbonePublisher::sum_subscriber_load(const StageName& name) cons
     load.relay_count += subscription->relay_count;
   }
   return load;
-}
-
-std::map<StageName, StageStateVersion> BackbonePublisher::list_stage_states() const {
-  std::map<StageName, StageStateVersion> states;
-  for (const auto& [name, stage] : stages_) states[name] = stage.state;
-  return states;
 }
 
 const StageStateVersion& BackbonePublisher::get_stage_state(const StageName& name) const {
@@ -314,8 +295,6 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                          .stage_state = stage.state,
                          .cluster_load = stage.cluster_load,
                          .rig_contact = stage.rig_contact};
-  send_later_state(transport_, subscription.connection, subscription.request.stage, stage.state,
-                   subscription.request.stage_state.change_time);
   send_control_message(transport_, subscription.connection, subscription.status);
 
   const SubscriptionLevel level = subscription.get_level();
@@ -339,8 +318,12 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                                                        !subscription.is_base_only
                                                    ? subscription.request.layer_limit
                                                    : 0);
+  // A subscriber's log only grows, so a confirmation holds also once it has a later command.
+  const StageStateVersion& peer_state = subscription.request.stage_state;
+  subscription.has_confirmed_state |=
+      peer_state.state == stage.state.state && peer_state.command_id == stage.state.command_id;
   subscription.sender->set_earliest_capture_time(get_earliest_capture_time(
-      stage.state, subscription.peer.role, subscription.request.stage_state));
+      stage.state, subscription.peer.role, subscription.has_confirmed_state));
 }
 
 void BackbonePublisher::send_media(TimePoint now, const Stage& stage) {

@@ -28,7 +28,7 @@ class BackbonePublisher : public StateMachine {
     virtual ~Listener() = default;
     // Decides a request for media of a known stage, each time that it is repeated.
     virtual bool accept_subscription(const PeerInfo& peer, const SubscribeRequest& request) = 0;
-    // get_demand() or get_stage_state() of the stage may have changed.
+    // get_demand() of the stage may have changed.
     virtual void handle_subscription_change(TimePoint now, const StageName& name) = 0;
     // Both as in CaptureClockResponse.
     virtual std::optional<OffsetRange> find_utc_offset(TimePoint) const { return std::nullopt; }
@@ -41,10 +41,6 @@ class BackbonePublisher : public StateMachine {
 
   // Closes the subscriptions of a stage that is gone. The other methods require a listed stage.
   void set_stages(const std::vector<StageRecord>& records);
-  // Adopts state, which must be authentic, if it is later than the current one.
-  void merge_stage_state(const StageName& name, const StageStateVersion& state);
-  // The same for unverified input, of any stage. Returns true on a change.
-  bool merge_signed_state(const SignedStageState& update);
   void set_missing_rigs(const StageName& name, const MissingRigReport& report);
   void set_rig_contact(const StageName& name, RigContact rig_contact);
   void set_source_state(const StageName& name, SourceState source_state);
@@ -77,7 +73,6 @@ class BackbonePublisher : public StateMachine {
   bool has_probe(const StageName& name) const;
   AdmissionLoad sum_subscriber_load(const StageName& name) const;
   const StageStateVersion& get_stage_state(const StageName& name) const;
-  std::map<StageName, StageStateVersion> list_stage_states() const;
   std::vector<DownstreamStatus> get_subscribers(const StageName& name) const;
 
  private:
@@ -90,6 +85,7 @@ class BackbonePublisher : public StateMachine {
     TimePoint request_time;
     PublisherStatus status;
     // Better fallback subscribers have arrived. It is served, as in a drain, until it has moved.
+    bool has_confirmed_state = false;  // Since the last change of the stage's state.
     bool is_displaced = false;
     // It has no fallback slot and no other source, and is served likewise, without detail.
     bool is_base_only = false;

@@ -18,6 +18,7 @@ struct RecordedMedia {
   ClusterTime publish_time;
   bool is_on_air = true;
   std::variant<SharedLayer, AudioPacket> content;
+  StageCommandId command_id = 0;  // See StageStateVersion::make_stamp().
 };
 
 // Receives all that an encoder node publishes. A call must not block.

@@ -5,7 +5,7 @@
 #include "backbone/capture_window.h"
 #include "backbone/subscriber/path_search.h"
 #include "backbone/subscriber/upstream_link.h"
-#include "control/signed_stage_state.h"
+#include "control/log/stage_log.h"
 #include "core/display_timing.h"
 
 namespace voxcast {
@@ -58,7 +58,7 @@ StageSubscriber::~StageSubscriber() = default;
 void StageSubscriber::set_membership(TimePoint now, const Membership& membership) {
   const StageRecord* stage = find_stage(membership, request_.stage);
   if (stage == nullptr) return;
-  request_.stage_state.merge_local(get_state_version(*stage));
+  request_.stage_state = get_state_version(*stage);
   frame_interval_ = from_seconds(1 / stage->frame_rate_hz);
   merger_.set_frame_interval(frame_interval_);
   // A node whose own registration has lapsed keeps its last candidates.
@@ -82,10 +82,6 @@ void StageSubscriber::set_layer_limit(TimePoint now, int layer_limit) {
 
 void StageSubscriber::set_cpu_starved(TimePoint now, bool is_cpu_starved) {
   if (std::exchange(is_cpu_starved_, is_cpu_starved) != is_cpu_starved) next_update_time_ = now;
-}
-
-void StageSubscriber::merge_stage_state(const StageStateVersion& state) {
-  request_.stage_state.merge_remote(state);
 }
 
 bool StageSubscriber::handle_connected(TimePoint now, ConnectionId connection,
@@ -129,14 +125,7 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
   } else if (const auto count_report = parse_message<RelayCountReport>(message)) {
     link->handle_relay_count(now, *count_report);
   } else if (const auto status = parse_message<PublisherStatus>(message)) {
-    send_later_state(transport_, connection, request_.stage, request_.stage_state,
-                     status->stage_state.change_time);
     if (link->handle_status(now, *status)) next_update_time_ = now;
-  } else if (const auto update = parse_message<SignedStageState>(message)) {
-    if (!is_authentic_update(transport_, *update, request_.stage, request_.stage_state))
-      return true;
-    merge_stage_state(update->state);
-    next_update_time_ = now;
   }
   return true;
 }

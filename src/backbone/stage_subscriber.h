@@ -39,8 +39,6 @@ class StageSubscriber : public StateMachine {
   // A node with CPU for no more than the base layer drops its second path, and waits longer.
   void set_cpu_starved(TimePoint now, bool is_cpu_starved);
   void set_subtree_load(const AdmissionLoad& load) { request_.subtree_load = load; }
-  // Adopts state, which must be authentic, if it is later than get_stage_state().
-  void merge_stage_state(const StageStateVersion& state);
 
   bool has_connection(ConnectionId connection) const { return find_link(connection) != nullptr; }
   bool handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer);

@@ -65,7 +65,6 @@ struct StageRecord {
   ClusterTime settings_change_time;  // Orders copies of the settings that lack a command version.
   // No node had the cluster time, so state_change_time may be too early.
   bool has_estimated_time = false;
-  StateSignature state_signature;  // Added by the control node that serves the record.
   // Of the last commands that set the state and the settings, or 0. See make_command_version().
   std::int64_t state_command_version = 0;
   std::int64_t settings_command_version = 0;

@@ -28,13 +28,6 @@ static void from_json(const nlohmann::json& json, StageStateChange& change) {
   change.command_id = json.at(4).get<std::int64_t>();
 }
 
-static void to_json(nlohmann::json& json, const StateSignature& signature) {
-  json = boost::algorithm::hex(signature.bytes);
-}
-static void from_json(const nlohmann::json& json, StateSignature& signature) {
-  signature.bytes = boost::algorithm::unhex(json.get<std::string>());
-}
-
 // Without the signatures, which only the log itself needs.
 static void to_json(nlohmann::json& json, const SharedStageLog& log) {
   std::vector<StageEntry> entries = get_stage_log(log).get_entries();
@@ -67,14 +60,12 @@ static void visit_stage_fields(auto& stage, const auto& visit) {
   visit("has_estimated_time", stage.has_estimated_time);
   visit("state_command_version", stage.state_command_version);
   visit("settings_command_version", stage.settings_command_version);
-  visit("state_signature", stage.state_signature);
   visit("commands", stage.log);
 }
 static void to_json(nlohmann::json& json, const StageRecord& stage) {
   visit_stage_fields(stage, [&](const char* key, const auto& value) { json[key] = value; });
   if (stage.priority_boxes.empty()) json.erase("priority_boxes");
   if (!stage.has_estimated_time) json.erase("has_estimated_time");
-  if (stage.state_signature.bytes.empty()) json.erase("state_signature");
   if (!stage.log.pointer) json.erase("commands");
 }
 // Records that earlier releases stored lack the later fields.

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <string>
 #include <string_view>
 #include <tuple>
 
@@ -41,21 +40,12 @@ struct ShowBoundary {
   std::optional<Duration> start_wall_time;
   bool operator==(const ShowBoundary&) const = default;
 
-  static auto get_fields(auto& self) { return std::tie(self.end_time, self.start_time); }
-
   bool has_started() const { return start_time >= end_time; }
   void record_change(StageState previous_state, StageState state, ClusterTime change_time);
 };
 
 // Whether the change ends one show, and begins the preparation of the next.
 bool is_show_break(StageState previous_state, StageState state);
-
-// A control node's signature of a stage's name, state, change time and show boundary. Each control
-// node produces other bytes for the same state, so they take no part in comparisons.
-struct StateSignature {
-  std::string bytes;  // Empty if the state is unsigned.
-  bool operator==(const StateSignature&) const { return true; }
-};
 
 class StageLog;
 

@@ -4,7 +4,6 @@
 
 #include "backbone/capture_window.h"
 #include "cluster/topology.h"
-#include "control/revocation_transfer.h"
 #include "control/stage_record.h"
 
 namespace voxcast {
@@ -13,6 +12,10 @@ namespace {
 constexpr Duration update_interval = 50ms;
 // Keeps the rig connections through a short gap in demand, such as a subscriber that reconnects.
 constexpr Duration stop_delay = 1s;
+// A longer pause between two updates is an outage of the node.
+constexpr Duration max_update_delay = 1s;
+// A command that takes longer has missed a part of its show.
+constexpr Duration max_command_delay = 10s;
 // A stage is reported idle after this many frame intervals without a fresh frame.
 constexpr int idle_frame_count = 3;
 
@@ -131,9 +134,6 @@ void EncoderNode::handle_message(TimePoint now, ConnectionId connection, ByteSpa
     if (stage.rigs->handle_message(now, connection, message)) return;
   }
   if (rig_probes_.handle_message(now, connection, message)) return;
-  if (serve_revocation_request(transport_, connection, message, options_.follower,
-                               /*is_current=*/true))
-    return;
   unexpected_request_count_ += may_request_keyframe(get_message_type(message));
   publisher_.handle_message(now, connection, message);
 }
@@ -150,6 +150,9 @@ void EncoderNode::handle_timeout(TimePoint now) {
   publisher_.handle_timeout(now);
   rig_probes_.handle_timeout(now);
   if (now >= next_update_time_) {
+    if (!timebase_.is_synchronized() || now > last_update_time_ + max_update_delay)
+      responsive_time_ = now;
+    last_update_time_ = now;
     next_update_time_ = now + update_interval;
     for (const StageRecord& record : membership_.stages) update_stage(now, record);
   }
@@ -238,7 +241,6 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     is_streaming = stage.status.is_streaming = now < std::min(stage.idle_time, stage.stop_time);
     if (is_streaming) missing_rigs = count_missing_rigs(stage.rigs->get_status());
     if (rig_contact != RigContact::Present) rig_contact = stage.rigs->get_rig_contact();
-    stage.rigs->set_stage_state(publisher_.get_stage_state(name));
     stage.rigs->propose_corrections(now, stage.pipeline->get_proposed_corrections());
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
@@ -255,14 +257,12 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
 void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
   RunningStage& stage = running_stages_.try_emplace(record.name, record).first->second;
   stage.pipeline = make_pipeline_(record);
+  record_wait_for_command(now, record);
   const auto handle_frame = [this, &stage](TimePoint now, CapturedFrame frame) {
     submit_frame(now, stage, std::move(frame));
   };
   const auto handle_audio = [this, &stage](TimePoint now, AudioPacket packet) {
     publish_audio(now, stage.record.name, std::move(packet));
-  };
-  const auto handle_stage_state = [this, &stage](const StageStateVersion& state) {
-    publisher_.merge_stage_state(stage.record.name, state);
   };
   stage.rigs = std::make_unique<RigSubscriber>(
       transport_, timebase_,
@@ -271,9 +271,21 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
           .frame_rate_hz = record.frame_rate_hz,
           .handle_frame = handle_frame,
           .handle_audio = handle_audio,
-          .handle_image = std::bind_front(&StagePipeline::prepare_image, stage.pipeline.get()),
-          .handle_stage_state = handle_stage_state});
+          .handle_image = std::bind_front(&StagePipeline::prepare_image, stage.pipeline.get())});
   stage.rigs->set_membership(now, membership_);
+}
+
+// Nothing is lost while a running encoder has yet to get the command that starts a show.
+void EncoderNode::record_wait_for_command(TimePoint now, const StageRecord& record) {
+  const ClusterTime cluster_now = timebase_.get_cluster_time(now);
+  if (options_.spool == nullptr || !is_assigned(record.name) ||
+      record.state_change_time < cluster_now - max_command_delay ||
+      now > last_update_time_ + max_update_delay)
+    return;
+  for (ClusterTime time =
+           std::max(record.state_change_time, cluster_now - (now - responsive_time_));
+       time < cluster_now; time += update_interval)
+    options_.spool->record_uptime(record.name, time);
 }
 
 void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame) {
@@ -292,9 +304,10 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
 void EncoderNode::spool_media(TimePoint now, const StageName& name, ClusterTime capture_time,
                               std::variant<SharedLayer, AudioPacket> content) {
   if (!is_recording()) return;
+  const StageStateVersion& state = publisher_.get_stage_state(name);
   options_.spool->record_media(
-      now, {name, timebase_.get_cluster_time(now),
-            is_capture_on_air(publisher_.get_stage_state(name), capture_time), std::move(content)});
+      now, {name, timebase_.get_cluster_time(now), is_capture_on_air(state, capture_time),
+            std::move(content), state.make_stamp(capture_time).command_id});
 }
 
 bool EncoderNode::accept_capture_time(TimePoint now, ClusterTime capture_time) {

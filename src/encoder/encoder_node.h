@@ -36,8 +36,6 @@ enum class StandbyLayers : std::uint8_t {
   Base,
 };
 
-class MembershipFollower;
-
 struct EncoderNodeOptions {
   NodeName name;
   // Stages that the node takes as a standby beyond those assigned to it. Further requests are
@@ -46,7 +44,6 @@ struct EncoderNodeOptions {
   TimebaseOptions timebase;
   MediaRecorder* spool = nullptr;  // Used while the cluster has an archive node.
   StandbyLayers standby_layers = StandbyLayers::Auto;
-  MembershipFollower* follower = nullptr;  // Holds the revocations that relays request.
 };
 
 struct EncoderStageStatus {
@@ -91,7 +88,6 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   // Stays false while a subscriber has nowhere else to go, so the host also needs a timeout.
   bool is_drained() const { return is_draining_ && !publisher_.has_demand(); }
   EncoderNodeStatus get_status() const;
-  auto list_stage_states() const { return publisher_.list_stage_states(); }
   const Timebase& get_timebase() const { return timebase_; }
   const FrameTimingLog& get_timing_log() const { return timing_log_; }
 
@@ -127,6 +123,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   bool may_be_only_recorder(const RunningStage& stage) const;
   void update_stage(TimePoint now, const StageRecord& record);
   void start_stage(TimePoint now, const StageRecord& record);
+  void record_wait_for_command(TimePoint now, const StageRecord& record);
   void submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame);
   bool accept_capture_time(TimePoint now, ClusterTime capture_time);
   void spool_media(TimePoint now, const StageName& name, ClusterTime capture_time,
@@ -147,6 +144,8 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   bool is_draining_ = false;
   std::uint64_t rejected_timestamp_count_ = 0;
   std::uint64_t unexpected_request_count_ = 0;
+  TimePoint last_update_time_;
+  TimePoint responsive_time_;  // Since then, the node has been synchronized and has not paused.
   TimePoint next_update_time_ = no_timeout;
 };
 

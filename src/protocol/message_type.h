@@ -30,7 +30,6 @@ enum class MessageType : std::uint8_t {
   PublisherStatus = 0x23,
   SeatReport = 0x24,
   SeatResponse = 0x25,
-  SignedStageState = 0x26,
   MissingRigReport = 0x27,
   CaptureClockRequest = 0x28,
   CaptureClockResponse = 0x29,
@@ -71,9 +70,9 @@ inline MessageType get_message_type(ByteSpan message) {
 constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
-         type != TimebaseResponse && type != SignedStageState && type != LogRequest &&
-         type != LogPage && type != LogStatus && type != FrameRequest && type != RelayCountReport &&
-         type != TimeServiceRequest && type != TimeServiceResponse;
+         type != TimebaseResponse && type != LogRequest && type != LogPage && type != LogStatus &&
+         type != FrameRequest && type != RelayCountReport && type != TimeServiceRequest &&
+         type != TimeServiceResponse;
 }
 
 constexpr bool is_media_message(MessageType type) {

@@ -63,15 +63,15 @@ struct TimeServiceResponse {
   }
 };
 
-// A stage's state and when the operator set it. Of two versions, the later one is current.
+// A stage's state, as one node's log defines it. A peer learns only state and command_id.
 struct StageStateVersion {
   StageState state = StageState::Live;
+  StageCommandId command_id = 0;  // Of the command in force, if there is one.
   ClusterTime change_time;
   ShowBoundary show;
-  StateSignature signature;       // Only a SignedStageState transmits it.
-  StageCommandId command_id = 0;  // Of the command in force, if there is one.
+  SharedStageLog log;
   bool operator==(const StageStateVersion&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.state, self.change_time, self.show); }
+  static auto get_fields(auto& self) { return std::tie(self.state, self.command_id); }
 
   // Returns the stamp of a capture, whose command_id is 0 if it precedes the command in force. An
   // off-air command whose time is from another timebase takes effect at once.
@@ -80,25 +80,6 @@ struct StageStateVersion {
         capture_time >= change_time ||
         (state != StageState::Live && change_time > capture_time + max_command_lead);
     return {is_in_force ? command_id : 0, capture_time};
-  }
-
-  // Both adopt a later version and return true on a change. The node's own membership wins a tie.
-  bool merge_remote(const StageStateVersion& other) {
-    return other.change_time > change_time && merge_local(other);
-  }
-  bool merge_local(const StageStateVersion& other) {
-    return other.change_time >= change_time && std::exchange(*this, other) != other;
-  }
-};
-
-// The only message from which a node adopts a stage's state. Rigs and encoders send it after
-// connecting and after each change; the backbone sends it while the peer reports an earlier state.
-struct SignedStageState {
-  static constexpr MessageType type = MessageType::SignedStageState;
-  StageName stage;
-  StageStateVersion state;
-  static auto get_fields(auto& self) {
-    return std::tie(self.stage, self.state, self.state.signature.bytes);
   }
 };
 

@@ -85,8 +85,9 @@ void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   reports_[report.shard_index] = report;
   level_update_time_ = now;
   seats_.report_seats(now, report.seats);
-  for (const auto& [name, state] : report.forwarded_states)
-    publisher_.merge_signed_state({name, state});
+  for (const auto& [name, batch] : report.forwarded_commands) {
+    if (log_ != nullptr) std::ignore = log_->merge_batch(batch);
+  }
   for (const auto& [stage_id, timing] : report.viewer_timings) {
     for (const auto& [name, stage] : stages_) {
       if (stage.id == stage_id) timing_log_.record_viewer(name, timing);
@@ -277,7 +278,7 @@ void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_l
   stage.subscriber->set_cpu_starved(now, cpu_layer_limit_ == 1);
 }
 
-// Passes each stage's state between its subscriber, the publisher and the shards.
+// Passes each stage's state to the shards, and that of its source to the publisher too.
 void RelayBackbone::propagate_state(TimePoint now) {
   ShardConfiguration configuration{.clock = timebase_.get_clock(),
                                    .is_draining = is_draining_,
@@ -286,8 +287,6 @@ void RelayBackbone::propagate_state(TimePoint now) {
                                    .utc_offset = timebase_.get_time_service().get_utc_sample()};
   for (auto& [name, stage] : stages_) {
     StageSubscriber& subscriber = *stage.subscriber;
-    subscriber.merge_stage_state(publisher_.get_stage_state(name));
-    publisher_.merge_stage_state(name, subscriber.get_stage_state());
     publisher_.set_source_state(name, subscriber.get_source_state());
     configuration.provable_frame_ages.push_back(subscriber.get_provable_frame_age());
     configuration.stages.push_back({stage.id, name, subscriber.get_stage_state(),

@@ -31,7 +31,6 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   void start_drain(TimePoint now);
   bool is_drained() const;
   RelayStatus get_status() const;
-  auto list_stage_states() const { return publisher_.list_stage_states(); }
   const Timebase& get_timebase() const { return timebase_; }
   const FrameTimingLog& get_timing_log() const { return timing_log_; }
 

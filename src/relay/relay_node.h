@@ -25,7 +25,6 @@ class RelayNode : public ConnectionHandler {
   // Stays false while a viewer or child has nowhere else to go, so the host also needs a timeout.
   bool is_drained() const { return backbone_.is_drained(); }
   RelayStatus get_status() const { return backbone_.get_status(); }
-  auto list_stage_states() const { return backbone_.list_stage_states(); }
   const Timebase& get_timebase() const { return backbone_.get_timebase(); }
   const FrameTimingLog& get_timing_log() const { return backbone_.get_timing_log(); }
 

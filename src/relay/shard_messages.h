@@ -6,6 +6,7 @@
 
 #include "cluster/membership.h"
 #include "cluster/timebase_clock.h"
+#include "control/log/command.h"
 #include "core/audio_packet.h"
 #include "protocol/seat_messages.h"
 #include "relay/relay_status.h"
@@ -72,7 +73,7 @@ struct ShardReport {
   SessionCounters sessions;
   std::vector<Seat> seats;  // Empty except once per SeatReport::interval.
   // From the StageProofs that arrived since the last report. Their signatures are unverified.
-  std::map<StageName, StageStateVersion> forwarded_states;
+  std::map<StageName, CommandBatch> forwarded_commands;
   std::vector<std::pair<StageId, ViewerTiming>> viewer_timings;  // Since the last report.
   double egress_mbps = 0;
   RelayLoad load;

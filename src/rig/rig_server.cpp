@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "cluster/topology.h"
-#include "control/signed_stage_state.h"
 #include "core/random.h"
 #include "rig/rig_messages.h"
 
@@ -81,22 +80,6 @@ void RigServer::set_membership(TimePoint now, const Membership& membership) {
   if (stage == nullptr) return;
   frame_rate_hz_ = stage->frame_rate_hz;
   corrector_.set_volume(stage->volume_m);
-  if (stage_state_.stage != stage->name) stage_state_ = {stage->name};
-  if (stage_state_.state.merge_local(get_state_version(*stage))) broadcast_stage_state();
-}
-
-void RigServer::handle_stage_state(ConnectionId connection, const SignedStageState& update) {
-  if (encoder_connections_.contains(connection) &&
-      is_authentic_update(transport_, update, stage_state_.stage, stage_state_.state)) {
-    stage_state_.state = update.state;
-    broadcast_stage_state();
-  }
-}
-
-// A full queue does not skip this message.
-void RigServer::broadcast_stage_state() {
-  for (const auto& [connection, reporter] : encoder_connections_)
-    send_later_state(transport_, connection, stage_state_.stage, stage_state_.state);
 }
 
 // While the clock slews back, images that may still be displayed have the higher offset.
@@ -125,14 +108,11 @@ void RigServer::handle_connected(TimePoint now, ConnectionId connection, const P
     transport_.close_connection(connection);
   } else if (peer.role == Role::Encoder && peer.kind == TransportKind::WebSocket) {
     encoder_connections_.try_emplace(connection);
-    broadcast_stage_state();
   }
 }
 
 void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
-  if (const auto update = parse_message<SignedStageState>(message)) {
-    handle_stage_state(connection, *update);
-  } else if (const auto request = parse_message<CaptureClockRequest>(message)) {
+  if (const auto request = parse_message<CaptureClockRequest>(message)) {
     if (!encoder_connections_.contains(connection)) return;
     const CaptureClockResponse response{request->sequence_number, now, get_capture_offset(now),
                                         timebase_.get_time_service().find_utc_offset(now)};

@@ -79,8 +79,6 @@ class RigServer : public ConnectionHandler {
     TimePoint request_time;
   };
 
-  void handle_stage_state(ConnectionId connection, const SignedStageState& update);
-  void broadcast_stage_state();
   std::optional<Duration> get_capture_offset(TimePoint now) const;
   std::optional<ClusterTime> publish_corrected_image(TimePoint now, TimePoint captured_at,
                                                      ByteSpan image);
@@ -99,7 +97,6 @@ class RigServer : public ConnectionHandler {
   Transport& transport_;
   RigServerOptions options_;
   Timebase timebase_;
-  SignedStageState stage_state_;
   double frame_rate_hz_ = StageRecord{}.frame_rate_hz;
   std::map<ConnectionId, CaptureClockReporter> encoder_connections_;
   std::map<ConnectionId, Subscriber> subscribers_;

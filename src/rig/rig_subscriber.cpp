@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/signed_stage_state.h"
 #include "rig/rig_messages.h"
 
 namespace voxcast {
@@ -32,8 +31,6 @@ constexpr int backlog_allowance_factor = 5;
 // A cut that starts during a backlog is still detected within the 2 s of P3.
 constexpr Duration max_backlog_allowance = 1s;
 constexpr std::size_t min_steady_rigs_per_omitted_rig = 3;
-// A stage state from further in the future would outrank the operator's next change.
-constexpr Duration max_stage_state_lead = 1s;
 constexpr Duration clock_request_interval = 250ms;
 constexpr Duration capture_bound_lifetime = 1s;  // Exceeds the age of any frame that is forwarded.
 
@@ -72,25 +69,6 @@ void RigSubscriber::set_membership(TimePoint now, const Membership& membership) 
   for (Subscription& subscription : previous) {
     close_connections(subscription);
     mark_dead(subscription);
-  }
-}
-
-void RigSubscriber::set_stage_state(const StageStateVersion& state) {
-  if (std::exchange(stage_state_, state) == state) return;
-  for (const Subscription& subscription : subscriptions_) send_stage_state(subscription);
-}
-
-void RigSubscriber::send_stage_state(const Subscription& subscription) {
-  if (subscription.connection != 0)
-    send_later_state(transport_, subscription.connection, options_.stage, stage_state_);
-}
-
-void RigSubscriber::handle_stage_state(TimePoint now, ByteSpan message) const {
-  const auto update = parse_message<SignedStageState>(message);
-  if (update && options_.handle_stage_state &&
-      update->state.change_time <= timebase_.get_cluster_time(now) + max_stage_state_lead &&
-      is_authentic_update(transport_, *update, options_.stage, stage_state_)) {
-    options_.handle_stage_state(update->state);
   }
 }
 
@@ -181,7 +159,6 @@ bool RigSubscriber::handle_connected(TimePoint now, ConnectionId connection, con
   subscription->capture_clock = {};
   send_clock_request(now, *subscription);
   send_subscribe_message(now, *subscription);
-  send_stage_state(*subscription);
   return true;
 }
 
@@ -196,7 +173,6 @@ bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteS
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);
   if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);
-  if (type == MessageType::SignedStageState) handle_stage_state(now, message);
   if (type == MessageType::RigImage) handle_image(now, *subscription, message);
   if (type == MessageType::RigAudio) handle_audio(now, *subscription, message);
   return true;

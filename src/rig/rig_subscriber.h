@@ -52,7 +52,6 @@ struct RigSubscriberOptions {
   std::function<void(TimePoint now, AudioPacket packet)> handle_audio;
   // Called for each image on its arrival, before its frame is known.
   std::function<void(const RigImage& image)> handle_image = [](const RigImage&) {};
-  std::function<void(const StageStateVersion& state)> handle_stage_state;  // Optional.
 };
 
 // An encoder's subscriptions to the rigs and audio sources of one stage. It reconnects to silent
@@ -67,8 +66,6 @@ class RigSubscriber : public StateMachine {
   ~RigSubscriber() override;
 
   void set_membership(TimePoint now, const Membership& membership);
-  // Passes a changed state on to the rigs, and through them to their other encoders.
-  void set_stage_state(const StageStateVersion& state);
   // Sends each rig its entry, if that has a higher version than the rig's correction.
   void propose_corrections(TimePoint now, const std::map<NodeName, RigCorrection>& corrections);
   // The sample counts of limits are those of all rigs together, and its times are ignored. Call
@@ -136,8 +133,6 @@ class RigSubscriber : public StateMachine {
   void update_socket_delay();
   void handle_image(TimePoint now, Subscription& subscription, ByteSpan message);
   void handle_audio(TimePoint now, Subscription& subscription, ByteSpan message);
-  void handle_stage_state(TimePoint now, ByteSpan message) const;
-  void send_stage_state(const Subscription& subscription);
   bool check_capture_time(TimePoint now, Subscription& subscription, ClusterTime capture_time);
   static void record_fault(TimePoint now, Subscription& subscription, RigHealth health);
   bool is_omitted_for_frame_rate(const Subscription& subscription) const;
@@ -148,7 +143,6 @@ class RigSubscriber : public StateMachine {
   const Timebase& timebase_;
   RigSubscriberOptions options_;
   FrameMatcher matcher_;
-  StageStateVersion stage_state_;
   std::vector<Subscription> subscriptions_;    // Sorted by rig name.
   ImageLimits image_limits_;                   // Of each rig.
   std::deque<AcceptedImage> accepted_images_;  // By arrival.

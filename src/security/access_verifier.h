@@ -59,6 +59,8 @@ struct ResumeGrant {
   ClusterTime claim_time;       // When viewer_id took a seat; a page reload takes it again.
   ClusterTime ticket_expiry_time;
   Duration ticket_expiry_unix_time{};  // The claim exp. Zero in a token of 0.2.0.
+  // The low half of each ShowBoundary::show_id of its stages at admission_time, unless that is 0.
+  std::vector<std::uint32_t> show_ids{};
   bool operator==(const ResumeGrant&) const = default;
 };
 

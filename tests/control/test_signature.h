@@ -1,14 +1,16 @@
 #pragma once
 
-#include "control/signed_stage_state.h"
 #include "security/node_signature.h"
 
 namespace voxcast {
 
+// That of a control node whose name has the maximum length.
+inline constexpr std::size_t test_signature_size = 850;
+
 // Replaces a control node's signature, and has its maximum size.
 inline std::string compute_test_signature(std::string_view text) {
   std::string signature = std::to_string(std::hash<std::string_view>()(text));
-  signature.resize(max_state_signature_size, '-');
+  signature.resize(test_signature_size, '-');
   return signature;
 }
 
@@ -20,15 +22,10 @@ inline DocumentSigner make_test_document_signer(Role role, const NodeName& name)
           [](std::string_view text, std::string_view signature) -> Result<CertificateIdentity> {
             if (!signature.starts_with(compute_test_signature(text)))
               return make_error(ErrorCode::PermissionDenied, "invalid test signature");
-            signature.remove_prefix(max_state_signature_size);
+            signature.remove_prefix(test_signature_size);
             return CertificateIdentity{static_cast<Role>(signature.at(0)),
                                        NodeName(signature.substr(1))};
           }};
-}
-
-inline void sign_stage_state(StageRecord& stage) {
-  stage.state_signature = {
-      compute_test_signature(format_signed_state(stage.name, get_state_version(stage)))};
 }
 
 }  // namespace voxcast

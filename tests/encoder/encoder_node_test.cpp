@@ -54,9 +54,11 @@ struct UptimeRecorder : MediaRecorder {
   void record_media(TimePoint, RecordedMedia) override {}
   void record_uptime(const StageName& stage, ClusterTime time) override {
     last_times[stage] = time;
+    times.insert(time);
   }
   TimePoint get_live_report_time(const StageName&) const override { return TimePoint::min(); }
   std::map<StageName, ClusterTime> last_times;
+  std::set<ClusterTime> times;
 };
 
 TEST_F(EncoderNodeTest, RecordsItsUptimeWithoutRigsUntilTheStageEnds) {
@@ -66,6 +68,30 @@ TEST_F(EncoderNodeTest, RecordsItsUptimeWithoutRigsUntilTheStageEnds) {
   const ClusterTime end_time = set_stage_state(StageState::Ended, "encoder-0");
   network.run_for(2s);
   EXPECT_LT(std::chrono::abs(recorder.last_times["main"] - end_time), 100ms);
+  spool = nullptr;
+}
+
+TEST_F(EncoderNodeTest, TheWaitForALateCommandIsUptimeUnlessItIsLongOrTheNodeWasDown) {
+  start_cluster(1, 1);
+  for (const auto& [delay, restarts] : {std::pair(4s, false), {4s, true}, {20s, false}}) {
+    UptimeRecorder recorder;
+    spool = &recorder;
+    kill_node("encoder-0");
+    start_node("encoder-0");
+    set_stage_state(StageState::Ended, "encoder-0");
+    network.run_for(3s);
+    const ClusterTime live_time = get_cluster_time();
+    network.run_for(delay);
+    if (restarts) {
+      kill_node("encoder-0");
+      start_node("encoder-0");
+    }
+    append_stage_command(membership.stages[0], StageState::Live, live_time);
+    send_membership("encoder-0");
+    network.run_for(1s);
+    EXPECT_EQ(*recorder.times.lower_bound(live_time) < live_time + 1s, delay == 4s && !restarts);
+    kill_node("encoder-0");
+  }
   spool = nullptr;
 }
 

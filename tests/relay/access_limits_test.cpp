@@ -51,8 +51,8 @@ TEST_F(AccessLimitsTest, ClientsThatKeepRejoiningDoNotShareASeat) {
 
 TEST_F(AccessLimitsTest, ARevokedTicketGetsNoDirectoryAndKeepsNoConnection) {
   const std::string ticket = issue_ticket();
-  membership.revoked_tickets = {ticket};
   start_cluster(1, 2);
+  ASSERT_TRUE(logs["relay-0"]->merge_batch(sign_run(1, {make_revocation(ticket)})[0]));
   std::set<MessageType> received_types;
   network.should_drop = [&](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
     if (destination.role == Role::Viewer && !message.empty())

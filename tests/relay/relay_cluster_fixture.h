@@ -1,5 +1,7 @@
 #pragma once
 
+#include "control/log/logged_handler.h"
+#include "control/log/test_stage_log.h"
 #include "encoder/encoder_node.h"
 #include "relay/relay_node.h"
 #include "relay/test_viewer.h"
@@ -39,44 +41,73 @@ class RelayClusterFixture : public testing::Test {
   void start_node(const NodeName& name) {
     auto& host = network.get_host(name);
     const TimebaseOptions timebase{.wall_clock_offset = 1000h};
+    LogReplica& log = load_log(name);
     if (host.record.role == Role::Relay) {
       relays[name] = std::make_unique<RelayNode>(
-          host, verifier, RelayOptions{name, admission, timebase, ++run_count_, followers[name]});
-      host.set_handler(relays[name].get());
+          host, verifier, RelayOptions{name, admission, timebase, ++run_count_, &log});
+      attach_handler(name, *relays[name]);
     } else {
       encoders[name] = std::make_unique<EncoderNode>(
-          host,
-          EncoderNodeOptions{
-              .name = name, .timebase = timebase, .spool = spool, .follower = followers[name]},
+          host, EncoderNodeOptions{.name = name, .timebase = timebase, .spool = spool},
           [](const StageRecord&) { return std::make_unique<NullPipeline>(); });
-      host.set_handler(encoders[name].get());
+      attach_handler(name, *encoders[name]);
       generate_frames(name, stream_ids_[name] = ++run_count_);
     }
     send_membership(name);
   }
 
+  // Starts from the log of the node's last run, if it had one.
+  LogReplica& load_log(const NodeName& name) {
+    std::unique_ptr<LogReplica>& log = logs[name];
+    CommandLog saved_log = make_test_log();
+    if (log) merge_trusted_batches(saved_log, log->get_log().list_missing_batches({}));
+    network.get_host(name).set_handler(nullptr);
+    handlers_.erase(name);
+    log = std::make_unique<LogReplica>(std::move(saved_log));
+    log->add_listener([=, this](const std::set<CommandKey>& keys) {
+      if (!keys.empty()) apply_membership(name);
+    });
+    return *log;
+  }
+
+  // Requires load_log().
+  void attach_handler(const NodeName& name, ConnectionHandler& handler) {
+    auto& host = network.get_host(name);
+    handlers_[name] = std::make_unique<LoggedHandler>(host, handler, *logs[name], host.record.role);
+    host.set_handler(handlers_[name].get());
+  }
+
   void kill_node(const NodeName& name) {
     network.get_host(name).set_handler(nullptr);
+    handlers_.erase(name);
     relays.erase(name);
     encoders.erase(name);
   }
 
+  // As a control node does, with all stage commands.
   void send_membership(const NodeName& name) {
-    const TimePoint now = network.get_host(name).get_time();
-    if (relays.contains(name)) relays[name]->set_membership(now, membership);
-    if (encoders.contains(name)) encoders[name]->set_membership(now, membership);
+    if (!handlers_.contains(name)) return;
+    views_[name] = membership;
+    for (const StageRecord& stage : membership.stages) {
+      for (const StageEntry& entry : get_stage_log(stage.log).get_entries())
+        send_stage_command(name, stage.name, entry, Role::Control);
+    }
+    apply_membership(name);
+  }
+
+  void send_stage_command(const NodeName& name, const StageName& stage, const StageEntry& entry,
+                          Role signer_role) {
+    const auto batches = sign_run(entry.id, make_stage_batch(stage, entry).commands, signer_role);
+    merge_tasks_.start_task(logs[name]->merge_batches(batches, BatchTrust::Trusted));
   }
 
   void broadcast_membership() {
     for (const NodeRecord& node : membership.nodes) send_membership(node.name);
   }
 
-  // Only updated_node_name gets the new membership.
+  // Only updated_node_name gets the command from a control node.
   ClusterTime set_stage_state(StageState state, const NodeName& updated_node_name) {
-    StageRecord& stage = membership.stages[0];
-    stage.show.record_change(std::exchange(stage.state, state), state, get_cluster_time());
-    stage.state_change_time = get_cluster_time();
-    sign_stage_state(stage);
+    append_stage_command(membership.stages[0], state, get_cluster_time());
     send_membership(updated_node_name);
     return get_cluster_time();
   }
@@ -137,7 +168,7 @@ class RelayClusterFixture : public testing::Test {
   int full_layer_count = 4;
   std::size_t fine_layer_size = 100;
   std::map<NodeName, EncoderBehavior> encoder_behaviors;
-  std::map<NodeName, MembershipFollower*> followers;
+  std::map<NodeName, std::unique_ptr<LogReplica>> logs;
   MediaRecorder* spool = nullptr;  // Of every encoder.
   std::map<NodeName, std::unique_ptr<EncoderNode>> encoders;
   std::map<NodeName, std::unique_ptr<RelayNode>> relays;
@@ -147,6 +178,14 @@ class RelayClusterFixture : public testing::Test {
   struct NullPipeline : StagePipeline {
     void submit_frame(CapturedFrame, const FrameParameters&) override {}
   };
+
+  void apply_membership(const NodeName& name) {
+    Membership view = views_[name];
+    for (StageRecord& stage : view.stages) apply_stage_commands(stage, logs[name]->get_log());
+    const TimePoint now = network.get_host(name).get_time();
+    if (relays.contains(name)) relays[name]->set_membership(now, view);
+    if (encoders.contains(name)) encoders[name]->set_membership(now, view);
+  }
 
   void generate_frames(const NodeName& name, StreamId stream_id) {
     if (stream_ids_[name] != stream_id) return;
@@ -192,6 +231,9 @@ class RelayClusterFixture : public testing::Test {
 
   std::uint64_t run_count_ = 0;
   std::map<NodeName, StreamId> stream_ids_;
+  std::map<NodeName, Membership> views_;
+  std::map<NodeName, std::unique_ptr<LoggedHandler>> handlers_;
+  TaskGroup merge_tasks_;
 };
 
 }  // namespace voxcast

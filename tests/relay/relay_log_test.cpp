@@ -63,17 +63,14 @@ TEST_F(RelayLogTest, ARelayWithAnOldDiskSendsARevokedTicketNoFrame) {
   start_nodes(1);
   const std::string ticket = issue_ticket();
   std::set<std::string> ids = {ticket};
-  while (ids.size() < 20'000)
-    ids.insert(std::string(31, 'x') + std::to_string(ids.size()));
+  while (ids.size() < 20'000) ids.insert(std::string(31, 'x') + std::to_string(ids.size()));
   revoke_tickets({"encoder"}, ids);
   drop_messages({MessageType::LogPage});
   start_with_empty_list("relay-0");
   TestViewer& viewer = join_starting_relay("relay-0", ticket);
   TestViewer& bystander = add_viewer("relay-0");
   network.run_for(1s);
-  drop_messages(
-      {MessageType::LogRequest, MessageType::LogPage, MessageType::LogStatus},
-      0.1);
+  drop_messages({MessageType::LogRequest, MessageType::LogPage, MessageType::LogStatus}, 0.1);
   network.run_for(4s);
   EXPECT_TRUE(viewer.frames.empty());
   EXPECT_EQ(viewer.denial_cause, JoinResult::TicketRevoked);
@@ -168,7 +165,8 @@ TEST_F(RelayLogTest, ReadsOnlyTheMissedCommandsDespiteLoss) {
   network.should_drop = [&](const NodeRecord&, const NodeRecord&, ByteSpan message) {
     return get_message_type(message) == MessageType::LogPage && ++page_count % 7 == 0;
   };
-  for (int index = 0; index < 10; ++index) revoke_tickets({"encoder"}, {std::to_string(index) + "5-missed"});
+  for (int index = 0; index < 10; ++index)
+    revoke_tickets({"encoder"}, {std::to_string(index) + "5-missed"});
   network.run_for(2s);
   drop_messages({});
   EXPECT_EQ(count_revocations("relay-0"), ids.size() + 10);
@@ -221,8 +219,7 @@ TEST_F(RelayLogTest, AViewerCannotReadTheList) {
   start_nodes(1);
   std::set<Role> answered_roles;
   network.should_drop = [&](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
-    if (destination.name.starts_with("peer") &&
-        get_message_type(message) == MessageType::LogPage)
+    if (destination.name.starts_with("peer") && get_message_type(message) == MessageType::LogPage)
       answered_roles.insert(destination.role);
     return false;
   };

@@ -90,6 +90,8 @@ void Spool::record_media(TimePoint now, RecordedMedia media) {
     cutter.mark_off_air(capture_time);
     record.off_air_times.push_back(capture_time);
   }
+  cutter.add_stamp({media.command_id, capture_time});
+  add_stamp(record.stamps, {media.command_id, capture_time});
   if (layer == nullptr)
     return cutter.add_audio(
         record.audio_packets.emplace_back(std::get<AudioPacket>(media.content)));

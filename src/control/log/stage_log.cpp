@@ -195,6 +195,12 @@ void apply_stage_commands(StageRecord& stage, const CommandLog& log) {
   apply_stage_commands(stage, read_stage_log(log, stage.name).get_entries());
 }
 
+StageStateVersion get_state_version(const StageRecord& stage) {
+  const StageEntry* entry = get_stage_log(stage.log).find_command_in_force();
+  return {stage.state, entry != nullptr ? entry->id : 0, stage.state_change_time, stage.show,
+          stage.log};
+}
+
 Status validate_stage_command(const StageLog& log, const StageEntry& entry) {
   for (const StageCommandId head : log.get_heads()) {
     if (std::ranges::count(entry.parents, head) > 0) continue;

@@ -7,6 +7,7 @@
 #include "cluster/membership.h"
 #include "control/log/command_log.h"
 #include "control/log/stage_commands.h"
+#include "protocol/node_messages.h"
 
 namespace voxcast {
 
@@ -54,6 +55,7 @@ const StageLog& get_stage_log(const SharedStageLog& log);
 // initial state.
 void apply_stage_commands(StageRecord& stage, std::vector<StageEntry> entries);
 void apply_stage_commands(StageRecord& stage, const CommandLog& log);
+StageStateVersion get_state_version(const StageRecord& stage);
 
 // For the control node that appends entry, in one transaction with the read of log. Fails with
 // Conflict unless entry supersedes every head, which a stalled request does not.

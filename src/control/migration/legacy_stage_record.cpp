@@ -46,7 +46,6 @@ std::optional<StageEntry> make_migration_command(const LegacyStageRecord& copy, 
     merged = merge_stage_records(*stored, copy);
   }
   if (heads.size() == 1 && merged == *stored) return std::nullopt;
-  merged.state_signature = {};
   // Its time stays zero: every node restarts for the upgrade, so no earlier capture is in flight.
   entry.command.state = entry.command.previous_state = merged.state;
   entry.command.legacy_record = format_membership_json(merged);

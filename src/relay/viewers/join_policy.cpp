@@ -18,6 +18,8 @@ constexpr Duration max_retry_delay = 8s;
 constexpr Duration mean_startup_retry_delay = 100ms;
 // A viewer that has not had the answer to a switch may return to its stage, as after a refusal.
 constexpr Duration max_switch_duration = 15s;
+// Keeps a resume token within max_token_size.
+constexpr std::size_t max_show_id_count = 32;
 
 JoinResult convert_fault(TicketFault fault) {
   switch (fault) {
@@ -52,8 +54,25 @@ bool has_access_expired(ClusterTime cluster_now, const ResumeGrant& grant,
   }
   const ShowBoundary& show = stage.show;
   const bool was_valid_in_show =
-      show.end_time <= show.start_time && show.start_time < grant.ticket_expiry_time;
-  return show.end_time > grant.admission_time && !was_valid_in_show;
+      show.has_started() &&
+      (show.start_wall_time ? *show.start_wall_time < grant.ticket_expiry_unix_time
+                            : show.start_time < grant.ticket_expiry_time);
+  const bool was_admitted_to_show =
+      show.show_id != 0
+          ? std::ranges::count(grant.show_ids, static_cast<std::uint32_t>(show.show_id)) > 0
+          : show.end_time <= grant.admission_time;
+  return !was_admitted_to_show && !was_valid_in_show;
+}
+
+std::vector<std::uint32_t> list_show_ids(const ShardConfiguration& configuration,
+                                         const Ticket& ticket) {
+  std::vector<std::uint32_t> ids;
+  for (const ShardStage& stage : configuration.stages) {
+    if (stage.state.show.show_id != 0 && ticket.allows_stage(stage.name) &&
+        ids.size() < max_show_id_count)
+      ids.push_back(static_cast<std::uint32_t>(stage.state.show.show_id));
+  }
+  return ids;
 }
 
 const ShardStage* find_requested_stage(ClusterTime cluster_now,
@@ -128,6 +147,7 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
   if (decision.result == JoinResult::Admitted && !access.was_admitted) {
     access.was_admitted = true;
     grant.admission_time = grant.claim_time = cluster_now;
+    grant.show_ids = list_show_ids(configuration, ticket);
   }
   return {decision.result, stage->id};
 }

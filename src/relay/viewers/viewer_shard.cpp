@@ -379,7 +379,7 @@ void ViewerShard::send_report(TimePoint now) {
   }
   send_report_(now, report_);
   report_.seats.clear();
-  report_.forwarded_states.clear();
+  report_.forwarded_commands.clear();
   report_.viewer_timings.clear();
 }
 

@@ -16,9 +16,9 @@ void ViewerShard::handle_proof_message(TimePoint now, const ViewerSession& sessi
     send_control_message(transport_, session.connection,
                          issue_stage_proof(verifier_, cluster_now, *stage));
   } else if (const auto proof = parse_message<StageProof>(message)) {
-    const auto state = read_later_state(verifier_, cluster_now, *stage, *proof);
-    if (!state) return;
-    report_.forwarded_states[stage->name] = *state;
+    const auto batch = read_unknown_command(verifier_, cluster_now, *stage, *proof);
+    if (!batch) return;
+    report_.forwarded_commands[stage->name] = *batch;
     send_report(now);
   }
 }

@@ -6,7 +6,7 @@ namespace voxcast {
 
 // Gives entry an id that no other command of this process has, and adds it to the log of stage.
 inline StageCommandId add_stage_entry(StageRecord& stage, StageEntry entry) {
-  static StageCommandId last_id = 0;
+  static StageCommandId last_id = 1ULL << 40;  // Above the runs that tests number themselves.
   entry.id = ++last_id;
   std::vector<StageEntry> entries = get_stage_log(stage.log).get_entries();
   entries.push_back(std::move(entry));

@@ -46,6 +46,40 @@ TEST_F(TicketExpiryTest, MatineeTicketGetsNoFrameOfTheEveningShow) {
   }
 }
 
+// The control node's wall clock is an hour behind the cluster time, or an hour ahead of it.
+TEST_F(TicketExpiryTest, AShowWithoutAnExactTimeIsIdentifiedByItsCommand) {
+  for (const Duration error : {-1h, 1h}) {
+    const auto give_command = [&](StageState state) {
+      append_stage_command(membership.stages[0], state, get_cluster_time() + error,
+                           TimeSource::WallClock);
+      broadcast_membership();
+      network.run_for(10s);
+    };
+    const TestViewer& earlier_viewer = add_viewer("relay-0");
+    give_command(StageState::Rehearsal);
+    TestViewer& waiting_viewer = add_viewer("relay-0");
+    give_command(StageState::Live);
+    EXPECT_EQ(earlier_viewer.denial_cause, JoinResult::TicketExpired);
+    EXPECT_EQ(reload_page(earlier_viewer), JoinResult::TicketExpired);
+    EXPECT_TRUE(is_playing(waiting_viewer));
+    EXPECT_EQ(reload_page(waiting_viewer), JoinResult::Admitted);
+  }
+}
+
+TEST_F(TicketExpiryTest, AnExpiredTicketCoversNoStageThatIsAddedOnAirWithoutAnExactTime) {
+  const TestViewer& viewer = add_viewer("relay-0");
+  network.run_for(10s);
+  append_stage_command(membership.stages.emplace_back(StageRecord{"side", StageState::Ended}),
+                       StageState::Live, get_cluster_time() - 1h, TimeSource::WallClock,
+                       StageCommandKind::Addition);
+  broadcast_membership();
+  network.run_for(1s);
+  EXPECT_EQ(request_join(connect_peer("relay-1"),
+                         {.stage = "side", .resume_token = viewer.response->resume_token}),
+            JoinResult::TicketExpired);
+  EXPECT_EQ(reload_page(viewer), JoinResult::Admitted);
+}
+
 TEST_F(TicketExpiryTest, RelayThatMissedTheBreakRefusesATokenFromIt) {
   change_state(StageState::Ended);
   const TestViewer& viewer = add_viewer("relay-0");

@@ -29,7 +29,18 @@ class PartitionedStageTest : public AccessFixture {
     return is_playing(*viewer);
   }
 
+  void start_rig() {
+    auto& host =
+        network.add_host({.name = "rig", .role = Role::Rig, .region = "near", .stage = "main"});
+    membership.nodes.push_back(host.record);
+    load_log("rig");
+    attach_handler("rig", rig.emplace(host, RigServerOptions{.node_name = "rig"}));
+    rig->set_membership(host.get_time(), membership);
+    broadcast_membership();
+  }
+
   TestViewer* viewer = nullptr;
+  std::optional<RigServer> rig;
 };
 
 TEST_F(PartitionedStageTest, OneClientsStandbySessionCarriesEachChange) {
@@ -46,20 +57,13 @@ TEST_F(PartitionedStageTest, OneClientsStandbySessionCarriesEachChange) {
 }
 
 TEST_F(PartitionedStageTest, RigCarriesAChangeFromAnotherEncoderOrFromItsMembership) {
-  auto& host =
-      network.add_host({.name = "rig", .role = Role::Rig, .region = "near", .stage = "main"});
-  membership.nodes.push_back(host.record);
-  RigServer rig(host, {.node_name = "rig"});
-  host.set_handler(&rig);
-  rig.set_membership(host.get_time(), membership);
-  broadcast_membership();
+  start_rig();
   network.run_for(1s);
 
   set_stage_state(StageState::Hold, "encoder-0");
   network.run_for(200ms);
   EXPECT_FALSE(is_playing(*viewer));
   set_stage_state(StageState::Live, "rig");
-  rig.set_membership(host.get_time(), membership);
   network.run_for(200ms);
   EXPECT_TRUE(is_playing(*viewer));
 }
@@ -78,25 +82,19 @@ TEST_F(PartitionedStageTest, RelayIgnoresAnUnsignedStaleOrSupersededProof) {
   EXPECT_FALSE(is_playing_after(superseded_live));
 }
 
-// The author's own membership has the forged state, so it uses every path to pass that on.
+// The author's own log has the forged command, so it uses every path to pass that on.
 TEST_F(PartitionedStageTest, NeitherARelayNorARigCanAuthorAState) {
   network.heal_partitions();
-  auto& rig_host =
-      network.add_host({.name = "rig", .role = Role::Rig, .region = "near", .stage = "main"});
-  membership.nodes.push_back(rig_host.record);
-  RigServer rig(rig_host, {.node_name = "rig"});
-  rig_host.set_handler(&rig);
-  rig.set_membership(rig_host.get_time(), membership);
-  broadcast_membership();
+  start_rig();
   network.run_for(2s);
   set_stage_state(StageState::Hold, "encoder-0");
   network.run_for(1s);
 
-  StageRecord& stage = membership.stages[0];
-  stage.state = StageState::Live;
-  stage.state_change_time = get_cluster_time();
-  send_membership("relay-0");
-  rig.set_membership(rig_host.get_time(), membership);
+  const StageEntry forged{.id = 1,
+                          .parents = get_stage_log(membership.stages[0].log).get_heads(),
+                          .command = {StageState::Live, {get_cluster_time()}}};
+  send_stage_command("relay-0", "main", forged, Role::Relay);
+  send_stage_command("rig", "main", forged, Role::Rig);
   network.run_for(2s);
   EXPECT_FALSE(is_playing_after(fetch_proof()));
   for (const auto& [name, encoder] : encoders) {
@@ -105,9 +103,9 @@ TEST_F(PartitionedStageTest, NeitherARelayNorARigCanAuthorAState) {
   }
 }
 
-TEST_F(PartitionedStageTest, ALostSignedStateIsSentAgain) {
+TEST_F(PartitionedStageTest, ALostCommandIsSentAgain) {
   network.should_drop = [](const NodeRecord&, const NodeRecord&, ByteSpan message) {
-    return get_message_type(message) == MessageType::SignedStageState;
+    return get_message_type(message) == MessageType::LogPage;
   };
   set_stage_state(StageState::Hold, "relay-0");
   network.run_for(2s);
