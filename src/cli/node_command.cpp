@@ -29,6 +29,10 @@ CommandRunner add_node_command(CLI::App& command) {
   CLI::App* const remove = command.require_subcommand(1)->add_subcommand(
       "remove", "Remove a stopped node; a running one registers again");
   remove->add_option("name", *name, "Node name")->required();
+  CLI::App* const import_command = command.add_subcommand(
+      "import",
+      "Store a running node's revocations and stages although they lack a valid signature");
+  import_command->add_option("name", *name, "Node name")->required();
   const auto options = std::make_shared<TokenOptions>();
   CLI::App* const token =
       command.add_subcommand("token", "Print a join token, with which relays enroll themselves");
@@ -37,14 +41,16 @@ CommandRunner add_node_command(CLI::App& command) {
   add_duration_option(*token, "--certificate-valid-for", options->certificate_lifetime_s,
                       "Lifetime of each relay's certificate")
       ->check(CLI::PositiveNumber);
-  return make_operator_runner(command, [name, options, token](OperatorClient& client) {
+  return make_operator_runner(command, [=](OperatorClient& client) {
     if (token->parsed()) return print_join_token(client.get_config(), *options);
+    if (import_command->parsed()) return client.run_task(import_node_records(client, *name));
     return client.run_task(remove_node(client, *name));
   });
 }
 
-const CommandRegistration registration("node", "Issue a join token for relays, or remove a node",
-                                       add_node_command);
+const CommandRegistration registration(
+    "node", "Issue a join token for relays, remove a node, or import its records",
+    add_node_command);
 
 }  // namespace
 }  // namespace voxcast

@@ -27,12 +27,10 @@ inline constexpr const char* remove_node = "/control/nodes/remove";
 // For operators. Body: a vector of Revocation. Returns the CommandId.
 inline constexpr const char* revoke_tickets = "/control/tickets/revoke";
 
-// For every node. Body: format_legacy_snapshot(). Returns the result of
-// LegacyImporter::import_snapshot().
-inline constexpr const char* import_snapshot = "/control/import";
-// For encoders and archive nodes. Body: the id of a store to which the caller has returned all that
-// it has. That store then takes only signed records from it.
-inline constexpr const char* finish_import = "/control/import/finish";
+// Body: an ImportRequest. Returns the result of import_records().
+inline constexpr const char* import_records = "/control/import";
+// On every other node, for operators. Returns an ImportRequest with all that the node has.
+inline constexpr const char* export_records = "/log/export";
 
 // For archive nodes: a serialized Transaction, whose keys all start with archive_key_prefix.
 inline constexpr const char* archive_transaction = "/control/archive-transaction";

@@ -6,6 +6,7 @@
 #include "control/control_routes.h"
 #include "control/log/checkpoint_scheduler.h"
 #include "control/log/record_commands.h"
+#include "control/migration/legacy_import.h"
 #include "control/revocations.h"
 #include "control/transaction_codec.h"
 
@@ -30,18 +31,6 @@ bool is_within_archive(const Transaction& transaction) {
          std::ranges::all_of(transaction.reads, is_allowed_range);
 }
 
-// Such a checkpoint would refuse tickets that are still valid, and nothing could undo that.
-bool has_later_expiry_horizon(const std::vector<CommandBatch>& batches, Duration wall_time) {
-  for (const CommandBatch& batch : batches) {
-    for (const Command& command : batch.commands) {
-      if (!is_checkpoint(command)) continue;
-      const Result<Checkpoint> checkpoint = parse_fields<Checkpoint>(command.payload);
-      if (checkpoint && checkpoint->expiry_horizon > wall_time) return true;
-    }
-  }
-  return false;
-}
-
 Error make_permission_error(const HttpRequest& request) {
   return make_error(ErrorCode::PermissionDenied,
                     std::string(get_role_name(request.peer_role)) + " \"" + request.peer_name +
@@ -64,7 +53,6 @@ ControlService::ControlService(KeyValueStore& store, ControlServiceOptions optio
                          .handle_write = [this] { notify_control_nodes(); }}),
       view_(log_store_.get_log(), {}),
       log_server_(log_store_, timer_),
-      importer_(log_store_, store, options_.signer),
       stage_service_(log_store_, store, options_.get_wall_time, options_.seed + 1) {
   const auto count_control_nodes = [this] {
     return std::ranges::count(get_membership().nodes, Role::Control, &NodeRecord::role);
@@ -119,7 +107,7 @@ Task<Result<std::string>> ControlService::serve_request(HttpRequest request) {
   const Role role = request.peer_role;
   if (role == Role::Viewer || (role == Role::Control) != (target == control_routes::refresh_log))
     co_return make_permission_error(request);
-  if (target == control_routes::poll_log) co_return co_await poll_log(std::move(request));
+  if (target == control_routes::poll_log) co_return co_await poll_log(std::move(request.body));
   if (target == control_routes::refresh_log || target == control_routes::get_membership) {
     VOXCAST_CO_RETURN_IF_ERROR(co_await log_store_.wait_for_refresh());
     if (role == Role::Control) co_return std::string();
@@ -136,32 +124,22 @@ Task<Result<std::string>> ControlService::serve_request(HttpRequest request) {
   }
   if (StageService::handles_target(target))
     co_return co_await stage_service_.serve_request(std::move(request));
-  if (target == control_routes::import_snapshot) {
-    const Result<std::size_t> refused_count =
-        co_await importer_.import_snapshot(std::move(request));
+  if (target == control_routes::import_records) {
+    const Result<std::size_t> refused_count = co_await import_records(
+        log_store_, store_, options_.signer, options_.get_wall_time(), std::move(request));
     VOXCAST_CO_RETURN_IF_ERROR(refused_count);
     co_return serialize_fields(*refused_count);
   }
-  if (target == control_routes::finish_import) {
-    VOXCAST_CO_RETURN_IF_ERROR(co_await importer_.finish_import(std::move(request)));
-  } else {
-    VOXCAST_CO_RETURN_IF_ERROR(co_await change_nodes(std::move(request)));
-  }
+  VOXCAST_CO_RETURN_IF_ERROR(co_await change_nodes(std::move(request)));
   co_return std::string();
 }
 
-Task<Result<std::string>> ControlService::poll_log(HttpRequest request) {
-  Result<LogPoll> poll = parse_fields<LogPoll>(std::move(request.body));
+Task<Result<std::string>> ControlService::poll_log(std::string body) {
+  Result<LogPoll> poll = parse_fields<LogPoll>(std::move(body));
   VOXCAST_CO_RETURN_IF_ERROR(poll);
   if (!poll->batches.empty()) {
-    const Result<bool> is_trusted =
-        co_await importer_.accepts_unsigned_records(request.peer_role, request.peer_name);
-    VOXCAST_CO_RETURN_IF_ERROR(is_trusted);
-    const bool needs_signature =
-        !*is_trusted || has_later_expiry_horizon(poll->batches, options_.get_wall_time());
-    const Status status = co_await log_store_.store_batches(
-        std::exchange(poll->batches, {}),
-        needs_signature ? BatchTrust::Untrusted : BatchTrust::Trusted);
+    const Status status =
+        co_await log_store_.store_batches(std::exchange(poll->batches, {}), BatchTrust::Untrusted);
     // A batch that is invalid counts as absent.
     if (!status && status.error().code == ErrorCode::Unavailable) co_return status.error();
   }

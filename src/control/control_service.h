@@ -2,7 +2,6 @@
 
 #include "control/log/log_server.h"
 #include "control/membership_view.h"
-#include "control/migration/legacy_import.h"
 #include "control/stage_service.h"
 #include "transport/http.h"
 
@@ -37,7 +36,7 @@ class ControlService : public StateMachine {
 
  private:
   Task<Result<std::string>> serve_request(HttpRequest request);
-  Task<Result<std::string>> poll_log(HttpRequest request);
+  Task<Result<std::string>> poll_log(std::string body);
   Task<Result<std::string>> revoke_tickets(std::string body);
   Task<Status> change_nodes(HttpRequest request);
   Task<Status> register_node(NodeRecord node);
@@ -56,7 +55,6 @@ class ControlService : public StateMachine {
   LogStore log_store_;
   MembershipView view_;
   LogServer log_server_;
-  LegacyImporter importer_;
   StageService stage_service_;
   // The control nodes with a notification in flight, and whether each needs another.
   std::map<NodeName, bool> pending_notifications_;

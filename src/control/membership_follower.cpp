@@ -5,7 +5,6 @@
 #include "cluster/topology.h"
 #include "control/control_routes.h"
 #include "control/log/record_commands.h"
-#include "control/migration/legacy_import.h"
 
 namespace voxcast {
 namespace {
@@ -170,7 +169,7 @@ Task<Status> MembershipFollower::follow_store() {
 }
 
 bool MembershipFollower::needs_poll() const {
-  return !replica_.get_links().has_source || !is_confirmed_ || refused_count_ ||
+  return !replica_.get_links().has_source || !is_confirmed_ || needs_import() ||
          find_node_record(get_log(), options_.own_record.name) != options_.own_record;
 }
 
@@ -181,21 +180,15 @@ void MembershipFollower::set_store_connection(bool has_connection) {
 }
 
 Task<Status> MembershipFollower::poll_store() {
-  const bool waits = replica_.get_links().has_store_connection && !refused_count_ &&
+  const bool waits = replica_.get_links().has_store_connection &&
                      find_node_record(get_log(), options_.own_record.name) == options_.own_record;
-  const Result<LogPollResponse> response = co_await poller_.synchronize_log(waits, poll_timeout);
-  VOXCAST_CO_RETURN_IF_ERROR(response);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await poller_.synchronize_log(waits, poll_timeout));
   set_store_connection(true);
-  if (refused_count_) {
-    if (*refused_count_ == 0) options_.saved.legacy_snapshot.reset();
-    replica_.compact_storage();
-    options_.handle_import(*std::exchange(refused_count_, {}));
-  }
-  if (response->store_id != imported_store_id_)
-    VOXCAST_CO_RETURN_IF_ERROR(co_await import_records(response->store_id));
-  if (refused_count_) co_return Status();
-  if (!std::exchange(is_confirmed_, true)) {
-    view_.drop_defaults();
+  const bool imports_records = needs_import();
+  if (imports_records) VOXCAST_CO_RETURN_IF_ERROR(co_await import_records());
+  if (!std::exchange(is_confirmed_, true) || imports_records) {
+    // A hold that etcd has refused stays in force on this node.
+    view_.drop_defaults(/*keeps_stages=*/has_refused_records_);
     view_.apply_changes({}, replica_.is_catching_up());
     update_membership();
     update_position();
@@ -204,22 +197,32 @@ Task<Status> MembershipFollower::poll_store() {
   co_return co_await register_node();
 }
 
-Task<Status> MembershipFollower::import_records(std::string store_id) {
-  // An encoder's or archive node's batches may lack a valid signature too.
-  const bool has_unsigned_records = restores_unsigned_records(options_.own_record.role);
-  if (has_unsigned_records && !poller_.has_returned_commands()) co_return Status();
-  if (const std::optional<LegacySnapshot>& legacy = options_.saved.legacy_snapshot) {
-    const HttpCall call{control_routes::import_snapshot, format_legacy_snapshot(*legacy),
-                        transfer_timeout};
-    const auto count = parse_fields<std::size_t>(co_await control_nodes_.call_any_node(call));
-    VOXCAST_CO_RETURN_IF_ERROR(count);
-    refused_count_ = *count;
-  }
-  if (has_unsigned_records) {
-    const HttpCall call{control_routes::finish_import, store_id};
-    VOXCAST_CO_RETURN_IF_ERROR(co_await control_nodes_.call_any_node(call));
-  }
-  imported_store_id_ = std::move(store_id);
+// After a refusal, an operator or another node may have supplied the records.
+bool MembershipFollower::needs_import() const {
+  return (options_.saved.legacy_snapshot || !options_.saved.foreign_batches.empty()) &&
+         import_digest_ != get_log().get_digest();
+}
+
+ImportRequest MembershipFollower::make_import_request() const {
+  const SavedMembership& saved = options_.saved;
+  return {options_.own_record.name,
+          saved.legacy_snapshot ? format_legacy_snapshot(*saved.legacy_snapshot) : "",
+          saved.foreign_batches};
+}
+
+Task<Status> MembershipFollower::import_records() {
+  const std::uint64_t digest = get_log().get_digest();
+  const HttpCall call{control_routes::import_records, serialize_fields(make_import_request()),
+                      transfer_timeout};
+  const auto refused_count = parse_fields<std::size_t>(co_await control_nodes_.call_any_node(call));
+  VOXCAST_CO_RETURN_IF_ERROR(refused_count);
+  VOXCAST_CO_RETURN_IF_ERROR(co_await poller_.synchronize_log(false, poll_timeout));
+  import_digest_ = digest;
+  has_refused_records_ = *refused_count > 0;
+  if (has_refused_records_) co_return Status();
+  options_.saved = {};
+  replica_.compact_storage();
+  options_.handle_import();
   co_return Status();
 }
 
@@ -244,6 +247,11 @@ void MembershipFollower::handle_request(HttpRequest request, HttpResponder respo
 Task<Result<std::string>> MembershipFollower::serve_request(HttpRequest request) {
   if (request.target == control_routes::get_cached_membership)
     co_return format_membership_json(make_membership_snapshot(get_log(), view_.get_membership()));
+  if (request.target == control_routes::export_records) {
+    ImportRequest records = make_import_request();
+    records.batches = get_log().list_missing_batches({});
+    co_return serialize_fields(records);
+  }
   if (request.target == control_routes::await_command) {
     co_return co_await await_command(std::move(request.body));
   }

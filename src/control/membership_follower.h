@@ -2,6 +2,7 @@
 
 #include "control/log/log_poller.h"
 #include "control/membership_view.h"
+#include "control/migration/legacy_import.h"
 #include "control/saved_log.h"
 
 namespace voxcast {
@@ -18,8 +19,8 @@ struct MembershipFollowerOptions {
   std::function<void()> handle_change = [] {};
   // Optional. Fails if the address under which this node's name is registered must not be replaced.
   std::function<Task<Status>(Address registered_address)> check_replacement;
-  // Called once the log has saved.legacy_snapshot, except for refused_count of its revocations.
-  std::function<void(std::size_t refused_count)> handle_import = [](std::size_t) {};
+  // Called once the log has all of saved.legacy_snapshot.
+  std::function<void()> handle_import = [] {};
   // Called when a poll fails, unless the previous one failed for the same reason.
   std::function<void(const Error& error)> handle_poll_error = [](const Error&) {};
 };
@@ -41,8 +42,12 @@ class MembershipFollower : public StateMachine {
   // True once the node has had all that a control node had, since its start.
   bool is_confirmed() const { return is_confirmed_; }
   bool is_connected() const { return replica_.has_store_path(); }
+  // True if etcd lacks records of this node that only an operator can import.
+  bool has_unsigned_records() const {
+    return has_refused_records_ || poller_.has_refused_commands();
+  }
 
-  // Serves control_routes::poll_log, await_command and get_cached_membership.
+  // Serves control_routes::poll_log, await_command, export_records and get_cached_membership.
   void handle_request(HttpRequest request, HttpResponder responder);
   // For a starting relay, whose disk may be old or empty. Unless a control node answers at once, it
   // reads the logs of several encoders and relays. With an empty disk it also reads those of
@@ -64,7 +69,9 @@ class MembershipFollower : public StateMachine {
   Task<Status> read_peer_log(NodeRecord peer, std::function<void(TimePoint, Status)> report);
   Task<Status> follow_store();
   Task<Status> poll_store();
-  Task<Status> import_records(std::string store_id);
+  bool needs_import() const;
+  ImportRequest make_import_request() const;
+  Task<Status> import_records();
   Task<Status> register_node();
   bool needs_poll() const;
   // condition is checked after each change of the replica.
@@ -86,8 +93,8 @@ class MembershipFollower : public StateMachine {
   Membership membership_;
   bool is_confirmed_ = false;
   bool is_coalescing_ = false, has_unpublished_nodes_ = false;
-  std::string imported_store_id_;
-  std::optional<std::size_t> refused_count_;  // Of an import whose commands have not arrived yet.
+  std::optional<std::uint64_t> import_digest_;  // The log's, at the last import.
+  bool has_refused_records_ = false;
   std::vector<std::weak_ptr<Waiter>> waiters_;
   TaskTimer timer_;
   std::unique_ptr<TaskGroup> deferral_;  // Runs end_deferral() while the view defers a stage.

@@ -58,8 +58,11 @@ bool MembershipView::apply_changes(const std::set<CommandKey>& keys, bool defers
   return has_changed;
 }
 
-bool MembershipView::drop_defaults() {
-  return apply_changes(list_keys(std::exchange(defaults_, {})), /*defers_live=*/true);
+bool MembershipView::drop_defaults(bool keeps_stages) {
+  const std::set<CommandKey> keys = list_keys(defaults_);
+  defaults_.nodes = {};
+  if (!keeps_stages) defaults_.stages = {};
+  return apply_changes(keys, /*defers_live=*/true);
 }
 
 bool MembershipView::update_node(const NodeName& name) {

@@ -15,7 +15,7 @@ class MembershipView {
   // These return true on a change. With defers_live, a stage that would go on air keeps its record
   // until a later call without it.
   bool apply_changes(const std::set<CommandKey>& keys, bool defers_live = false);
-  bool drop_defaults();
+  bool drop_defaults(bool keeps_stages = false);
 
   bool has_deferred_stage() const { return !deferred_stages_.empty(); }
   const Membership& get_membership() const { return membership_; }

@@ -2,32 +2,9 @@
 
 #include <algorithm>
 
-#include "control/log/record_commands.h"
 #include "control/log/stage_log.h"
-#include "control/membership_view.h"
 
 namespace voxcast {
-namespace {
-
-// Returns the tombstones of nodes, and the settings and tombstones of stages.
-LegacySnapshot extract_records(const CommandLog& log) {
-  LegacySnapshot snapshot;
-  for (const auto& [key, heads] : log.get_all_heads()) {
-    const Duration wall_time = find_latest_head(heads)->command.wall_time;
-    if (wall_time < min_command_time || is_expired_node(heads)) continue;
-    if (key.kind == CommandKind::Node && !find_node_record(log, key.subject))
-      snapshot.node_versions[key.subject] = wall_time.count();
-    if (key.kind != CommandKind::StageSettings) continue;
-    StageRecord stage = find_stage_settings(log, key.subject)
-                            .value_or(StageRecord{.name = key.subject, .is_removed = true});
-    stage.state = StageState::Hold;
-    stage.settings_change_time = ClusterTime(wall_time);
-    snapshot.membership.stages.push_back(std::move(stage));
-  }
-  return snapshot;
-}
-
-}  // namespace
 
 CommandLog load_saved_log(SavedMembership& saved, const NodeRecord& own_record,
                           const DocumentSigner& signer) {
@@ -50,11 +27,12 @@ CommandLog load_saved_log(SavedMembership& saved, const NodeRecord& own_record,
   }
   const bool is_foreign =
       has_nodes && records.get_heads({CommandKind::Node, own_record.name}).empty();
-  if (is_foreign && !saved.legacy_snapshot) saved.legacy_snapshot = extract_records(records);
   std::erase_if(batches, [&](const CommandBatch& batch) {
-    return !has_revocations(batch) &&
-           (omitted_runs.contains(batch.first_id.run) ||
-            (is_foreign && batch.commands[0].key.kind != CommandKind::StageState));
+    if (has_revocations(batch)) return false;
+    if (!is_foreign || batch.commands[0].key.kind == CommandKind::StageState)
+      return omitted_runs.contains(batch.first_id.run);
+    saved.foreign_batches.push_back(batch);
+    return true;
   });
   CommandLog log(signer);
   merge_trusted_batches(log, std::move(batches));

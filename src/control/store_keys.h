@@ -9,8 +9,6 @@ namespace voxcast::store_keys {
 inline const std::string membership_prefix = "/voxcast/membership/";
 // Written last when a store is filled, and changed when it is recovered.
 inline const std::string store_id_key = membership_prefix + "store-id";
-// For each node that has called control_routes::finish_import, the store's id at that time.
-inline const std::string restored_node_prefix = membership_prefix + "restored-nodes/";
 inline const std::string cluster_time_key = "/voxcast/cluster-time";
 
 inline const std::string log_entry_prefix = "/voxcast/log/entries/";
@@ -29,7 +27,9 @@ inline const std::string stage_prefix = membership_prefix + "stages/";
 inline const std::string revoked_ticket_prefix = membership_prefix + "revoked-tickets/";
 // Each value is a JSON array of ticket ids.
 inline const std::string revocation_list_prefix = membership_prefix + "revocation-lists/";
-inline const std::array legacy_prefixes = {node_prefix, node_version_prefix, stage_prefix,
+inline const std::string restored_node_prefix = membership_prefix + "restored-nodes/";
+inline const std::array legacy_prefixes = {restored_node_prefix,  node_prefix,
+                                           node_version_prefix,   stage_prefix,
                                            revoked_ticket_prefix, revocation_list_prefix};
 
 }  // namespace voxcast::store_keys

@@ -65,7 +65,11 @@ RoleHost::RoleHost(NodeProcess& process)
                  .storage = &log_files_,
                  .handle_change = [this] { handle_membership_change(); },
                  .check_replacement = std::bind_front(&NodeProcess::check_name_is_unique, &process),
-                 .handle_import = std::bind_front(&RoleHost::handle_import, this),
+                 .handle_import =
+                     [this] {
+                       log_files_.run_when_saved(std::bind_front(remove_legacy_membership,
+                                                                 process_.get_data_directory()));
+                     },
                  .handle_poll_error = log_poll_error}),
       connectivity_(process, get_rotated_control_addresses(process), load_outbound_only(process),
                     [this](bool is_outbound_only) {
@@ -124,7 +128,8 @@ void RoleHost::add_log_routes() {
   const auto serve_request = [this](TimePoint, HttpRequest request, HttpResponder responder) {
     follower_.handle_request(std::move(request), std::move(responder));
   };
-  network.add_route(control_routes::get_cached_membership, {Role::Operator}, serve_request);
+  for (const char* target : {control_routes::get_cached_membership, control_routes::export_records})
+    network.add_route(target, {Role::Operator}, serve_request);
   for (const char* target : {control_routes::poll_log, control_routes::await_command})
     network.add_route(target, {Role::Operator, Role::Relay}, serve_request);
 }
@@ -140,18 +145,6 @@ void RoleHost::handle_membership_change() {
   if (handle_membership_) handle_membership_(membership);
 }
 
-void RoleHost::handle_import(std::size_t refused_count) {
-  if (refused_count == 0) {
-    log_files_.run_when_saved(
-        std::bind_front(remove_legacy_membership, process_.get_data_directory()));
-    return;
-  }
-  spdlog::warn(
-      "etcd lacks {} of the revoked_tickets in membership.json, and takes unsigned ones only at "
-      "the first start of an encoder or archive node; repeat them with `voxcast ticket revoke`",
-      refused_count);
-}
-
 // A relay without a membership has no timebase, so it admits no viewer.
 void RoleHost::update_role_membership() {
   if (!is_fetching_peer_logs_) role_->set_membership(get_monotonic_time());
@@ -163,6 +156,7 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
                            {"is_draining", is_draining_},
                            {"is_outbound_only", connectivity_.is_outbound_only()},
                            {"has_control_connection", follower_.is_connected()}};
+  status["has_unsigned_records"] = follower_.has_unsigned_records();
   status["revoked_ticket_count"] = follower_.get_log().get_revocations().count_revocations();
   const UdpCounters& udp = process_.get_network().get_udp_counters();
   status["udp"] = {{"send_errors_total", udp.send_error_count.load()},

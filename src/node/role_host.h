@@ -62,7 +62,6 @@ class RoleHost : private TimeStore {
   void run_callbacks(const RoleCallbacks& role);
   void handle_membership_change();
   void update_role_membership();
-  void handle_import(std::size_t refused_count);
   void add_log_routes();
   void report_cluster_time(TimePoint now);
   nlohmann::json get_status(TimePoint now) const;

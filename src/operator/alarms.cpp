@@ -198,6 +198,11 @@ Subjects find_nodes_with_late_frames(const Json& status) {
   });
 }
 
+Subjects find_unsigned_records(const Json& status) {
+  return select_subjects(
+      status["nodes"], [](const Json& node) { return node.value("has_unsigned_records", false); });
+}
+
 Subjects find_faulty_clocks(const Json& status) {
   return select_subjects(
       status["nodes"], [](const Json& node) { return node.value("time_service", "") == "faulty"; });
@@ -248,6 +253,9 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
      "Start all control nodes. The show and the recording continue, but no stage can change its "
      "state.",
      find_cluster_without_quorum},
+    {"RecordsNotImported", "critical", "etcd lacks unsigned revocations or stages of this node",
+     "If you trust its disk, run `voxcast node import NAME` before the show.",
+     find_unsigned_records},
     {"ArchiveLagging", "critical", "Not reported archived for over 10 s",
      "Check the archive nodes and etcd. Keep the encoders running: they hold the missing frames.",
      find_unarchived_stages},

@@ -13,6 +13,7 @@ constexpr Duration retry_interval = 100ms;
 // Short, since an operator who cannot go off air must turn to the rigs.
 constexpr Duration fetch_timeout = 3s;
 constexpr Duration commit_timeout = 10s;
+constexpr Duration import_timeout = 60s;
 
 }  // namespace
 
@@ -53,6 +54,24 @@ Task<Status> remove_node(OperatorClient& client, NodeName name) {
     co_return make_error(ErrorCode::NotFound,
                          fmt::format("the cluster has no node {}", quote_text(name)));
   co_return co_await commit_change(client, control_routes::remove_node, name, is_removed);
+}
+
+Task<Status> import_node_records(OperatorClient& client, NodeName name) {
+  const Result<Membership> membership = co_await fetch_membership_with_retries(client);
+  VOXCAST_CO_RETURN_IF_ERROR(membership);
+  const NodeRecord* node = find_node(*membership, name);
+  if (node == nullptr || node->role == Role::Control) {
+    co_return make_error(
+        ErrorCode::NotFound,
+        fmt::format("the cluster has no rig, encoder, relay or archive node {}", quote_text(name)));
+  }
+  const HttpCall export_call{control_routes::export_records, "", import_timeout};
+  const Result<std::string> records =
+      co_await call_node(client.get_http_client(), *node, export_call);
+  VOXCAST_CO_RETURN_IF_ERROR(records);
+  const HttpCall import_call{control_routes::import_records, *records, import_timeout};
+  VOXCAST_CO_RETURN_IF_ERROR(co_await client.call_control_node(import_call));
+  co_return Status();
 }
 
 }  // namespace voxcast

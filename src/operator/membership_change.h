@@ -13,5 +13,7 @@ Task<Status> commit_change(OperatorClient& client, std::string target, std::stri
                            std::function<bool(const Membership&)> is_applied);
 
 Task<Status> remove_node(OperatorClient& client, NodeName name);
+// Stores the records of a running node with the operator's authority, whatever their signatures.
+Task<Status> import_node_records(OperatorClient& client, NodeName name);
 
 }  // namespace voxcast

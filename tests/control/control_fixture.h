@@ -74,18 +74,15 @@ class ControlFixture : public testing::Test {
     MemoryLogStorage& storage = storages.emplace_back(disk);
     MembershipFollower& follower = followers.emplace_back(
         clients.emplace_back(clock, servers, role, name),
-        MembershipFollowerOptions{.control_addresses = {{"control"}},
-                                  .own_record = {.name = name, .role = role, .address = {name, 1}},
-                                  .configuration = node_configuration,
-                                  .signer = make_test_document_signer(role, name),
-                                  .saved = {disk.batches, disk.legacy_snapshot},
-                                  .storage = &storage,
-                                  .handle_change = [this] { handle_change(); },
-                                  .handle_import =
-                                      [this, &storage](std::size_t count) {
-                                        refused_ticket_count += count;
-                                        if (count == 0) storage.disk.legacy_snapshot.reset();
-                                      }});
+        MembershipFollowerOptions{
+            .control_addresses = {{"control"}},
+            .own_record = {.name = name, .role = role, .address = {name, 1}},
+            .configuration = node_configuration,
+            .signer = make_test_document_signer(role, name),
+            .saved = {disk.batches, disk.legacy_snapshot},
+            .storage = &storage,
+            .handle_change = [this] { handle_change(); },
+            .handle_import = [&storage] { storage.disk.legacy_snapshot.reset(); }});
     servers[name] = [&follower](TimePoint, HttpRequest request, HttpResponder responder) {
       follower.handle_request(std::move(request), std::move(responder));
     };
@@ -124,6 +121,17 @@ class ControlFixture : public testing::Test {
     return send_request(target, body, &clients.emplace_back(clock, servers, role, name))->status;
   }
 
+  // As `voxcast node import` does. Returns the HTTP status.
+  int import_node_records(const NodeName& name) {
+    const auto records = clock.wait_for_callback<Result<HttpResponse>>([&](auto callback) {
+      operator_client.send_request({name}, Role::Archive,
+                                   {.target = control_routes::export_records}, 5s, callback);
+    });
+    const int status = send_request(control_routes::import_records, records->body)->status;
+    clock.advance_by(3s);
+    return status;
+  }
+
   void revoke_tickets(const std::vector<std::string>& ids) {
     std::vector<Revocation> revocations;
     for (const std::string& id : ids) revocations.push_back({id});
@@ -150,7 +158,6 @@ class ControlFixture : public testing::Test {
   VirtualHttpClient operator_client{clock, servers, Role::Operator, "operator"};
   std::function<void()> handle_change = [] {};
   int request_count = 0;  // To the control nodes.
-  std::size_t refused_ticket_count = 0;
   std::list<MemoryStore> stores;
   std::list<ControlService> services;
   std::list<VirtualHttpClient> clients;

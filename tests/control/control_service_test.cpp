@@ -135,10 +135,13 @@ TEST_F(ControlServiceTest, AnAlteredCopyIsRefusedWithoutEndlessRetries) {
 }
 
 // As after the expiry of the signer's certificate, or the replacement of the CA.
-TEST_F(ControlServiceTest, ABackupWhoseSignatureIsNoLongerValidIsRestoredAndSignedAgain) {
+TEST_F(ControlServiceTest, ABackupWhoseSignatureIsNoLongerValidIsImportedAndSignedAgain) {
   NodeDisk backup{sign_run(1, {make_revocation("refunded")})};
   backup.batches[0].signature = "old";
-  start_node(Role::Archive, "archive", backup);
+  const MembershipFollower& archive = start_node(Role::Archive, "archive", backup);
+  EXPECT_TRUE(archive.has_unsigned_records());
+  ASSERT_EQ(import_node_records("archive"), 200);
+  EXPECT_FALSE(archive.has_unsigned_records());
   clock.advance_by(11s);
   CommandLog log = make_test_log();
   copy_missing_commands(get_stored_log(), log);
@@ -156,13 +159,15 @@ TEST_F(ControlServiceTest, ARelayWritesAnOperatorsRevocationToTheStoreAfterARest
 TEST_F(ControlServiceTest, AnEncodersOrArchiveNodesKeyCannotRevokeATicket) {
   for (const Role role : {Role::Encoder, Role::Archive}) {
     const NodeName name(get_role_name(role));
-    start_node(role, name);
-    EXPECT_EQ(send_node_request(role, name, control_routes::finish_import, "another id"), 409);
     send_node_request(
         role, name, control_routes::poll_log,
         serialize_fields(LogPoll{.batches = sign_run(1, {make_revocation("a")}, role)}));
-    send_node_request(role, name, control_routes::import_snapshot,
-                      format_legacy_snapshot({.revoked_tickets = {"b"}}));
+    send_node_request(
+        role, name, control_routes::import_records,
+        serialize_fields(ImportRequest{name,
+                                       format_legacy_snapshot({.revoked_tickets = {"b"}}),
+                                       {},
+                                       sign_run(2, {make_revocation("c")}, role)}));
     send_node_request(role, name, control_routes::revoke_tickets,
                       serialize_fields(make_revocations(1)));
   }
@@ -174,6 +179,7 @@ TEST_F(ControlServiceTest, AnUnsignedBackupCannotRefuseTheTicketsThatAreStillVal
       .key = {CommandKind::RevocationCheckpoint},
       .payload = serialize_fields(Checkpoint{.expiry_horizon = get_wall_time() + 100h})};
   start_node(Role::Encoder, "encoder", {sign_run(1, {checkpoint}, Role::Encoder)});
+  EXPECT_EQ(import_node_records("encoder"), 400);
   EXPECT_EQ(get_stored_log().get_revocations().get_expiry_horizon(), 0s);
 }
 
@@ -299,7 +305,6 @@ TEST_F(ControlServiceTest, ACertificateAllowsOnlyItsOwnRecord) {
   EXPECT_EQ(send_node_request(Role::Relay, "relay-2", control_routes::remove_node, "relay-2"), 403);
   for (const char* target : {control_routes::get_membership, control_routes::poll_log})
     EXPECT_EQ(send_node_request(Role::Viewer, "viewer", target, ""), 403);
-  EXPECT_EQ(send_node_request(Role::Relay, "relay-2", control_routes::finish_import, "id"), 403);
 }
 
 }  // namespace

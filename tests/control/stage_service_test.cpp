@@ -330,8 +330,8 @@ TEST_F(StageServiceTest, NoNodesKeyCanChangeAStage) {
                              sign_run(++run, make_stage_batch("main", entry).commands, role)};
       send_node_request(role, "node", control_routes::poll_log, serialize_fields(poll));
       const LegacySnapshot snapshot{{.membership = {.stages = {{"main", state, ClusterTime(6s)}}}}};
-      send_node_request(role, "node", control_routes::import_snapshot,
-                        format_legacy_snapshot(snapshot));
+      send_node_request(role, "node", control_routes::import_records,
+                        serialize_fields(ImportRequest{"node", format_legacy_snapshot(snapshot)}));
       clock.advance_by(1s);
       EXPECT_EQ(get_stage().state, Hold);
     }

@@ -66,6 +66,7 @@ TEST(Alarms, EachFaultRaisesOnlyItsOwnAlarm) {
       {"NoSpareCapacity", make_status({{"/1/spare_viewer_count", 4}})},
       {"ViewersFreezing", make_status({{"/1/stages/0/freezes_per_second", 4}})},
       {"FramesTooOld", make_status({{"/1/stages/0/late_viewer_count", 11}})},
+      {"RecordsNotImported", make_status({{"/1/has_unsigned_records", true}})},
       {"WallClockFaulty", make_status({{"/1/time_service", Json("faulty")}})},
       {"ArchiveDegraded", make_status({{"/2/is_writable", false}})},
       {"CertificateExpiring",

@@ -83,12 +83,11 @@ struct LogPollResponse {
   // False if the poll had no summary although the digests differ, or if batches reached max_size.
   bool is_complete = true;
   bool is_confirmed = true;  // As in MembershipFollower.
-  std::string store_id;      // From a control node.
   std::vector<CommandBatch> batches;
   // The server's last commands of the runs in which the client has more.
   std::vector<CommandId> requested_ids;
   static auto get_fields(auto& self) {
-    return std::tie(self.digest, self.is_complete, self.is_confirmed, self.store_id, self.batches,
+    return std::tie(self.digest, self.is_complete, self.is_confirmed, self.batches,
                     self.requested_ids);
   }
 };

@@ -23,10 +23,9 @@ class LogPoller {
   // Returns the last response, without its batches, once the replica has all that the server had.
   // With waits, the server first waits for a difference.
   Task<Result<LogPollResponse>> synchronize_log(bool waits, Duration timeout);
-  // False while the server may lack commands that it has not requested yet.
-  bool has_returned_commands() const {
-    const std::uint64_t digest = replica_.get_log().get_digest();
-    return server_digest_ == digest || (server_digest_ && server_digest_ == refusing_digest_);
+  // True if the server has requested commands of this node, and has not taken them.
+  bool has_refused_commands() const {
+    return refusing_digest_ && server_digest_ == refusing_digest_;
   }
 
  private:

@@ -24,7 +24,6 @@ Task<Result<LogPollResponse>> LogServer::serve_poll(LogPoll poll) {
   for (bool may_wait = poll.waits;; may_wait = false) {
     VOXCAST_CO_RETURN_IF_ERROR(store_.get_status());
     LogPollResponse response = make_poll_response(log, poll.digest, poll.summary);
-    response.store_id = store_.get_store_id();
     const bool may_be_ahead = poll.offers_batches && poll.summary && poll.digest != response.digest;
     if (may_be_ahead) response.requested_ids = request_batches(*poll.summary);
     if (!may_wait || !response.is_complete || !response.batches.empty() ||

@@ -126,6 +126,62 @@ Commands list_configured_commands(const Membership& configuration, const Command
   return commands;
 }
 
+// Returns the tombstones of nodes, and the settings and tombstones of stages.
+LegacySnapshot extract_records(const CommandLog& log) {
+  LegacySnapshot snapshot;
+  for (const auto& [key, heads] : log.get_all_heads()) {
+    const Duration wall_time = find_latest_head(heads)->command.wall_time;
+    if (wall_time < min_command_time || is_expired_node(heads)) continue;
+    if (key.kind == CommandKind::Node && !find_node_record(log, key.subject))
+      snapshot.node_versions[key.subject] = wall_time.count();
+    if (key.kind != CommandKind::StageSettings) continue;
+    StageRecord stage = find_stage_settings(log, key.subject)
+                            .value_or(StageRecord{.name = key.subject, .is_removed = true});
+    stage.state = StageState::Hold;
+    stage.settings_change_time = ClusterTime(wall_time);
+    snapshot.membership.stages.push_back(std::move(stage));
+  }
+  return snapshot;
+}
+
+// Such a checkpoint would refuse tickets that are still valid, and nothing could undo that.
+bool has_later_expiry_horizon(const std::vector<CommandBatch>& batches, Duration wall_time) {
+  for (const CommandBatch& batch : batches) {
+    for (const Command& command : batch.commands) {
+      if (!is_checkpoint(command)) continue;
+      const Result<Checkpoint> checkpoint = parse_fields<Checkpoint>(command.payload);
+      if (checkpoint && checkpoint->expiry_horizon > wall_time) return true;
+    }
+  }
+  return false;
+}
+
+struct Copy {
+  LegacySnapshot snapshot;
+  bool is_signed = false;
+};
+
+Result<std::vector<Copy>> list_copies(const ImportRequest& request, const DocumentSigner& signer) {
+  std::vector<Copy> copies;
+  if (!request.legacy_snapshot.empty()) {
+    Result<LegacySnapshot> snapshot = parse_legacy_snapshot(request.legacy_snapshot);
+    VOXCAST_RETURN_IF_ERROR(snapshot);
+    for (const std::string& text : snapshot->signed_copies) {
+      if (auto copy = verify_signed_copy(text, signer)) copies.push_back({*std::move(copy), true});
+    }
+    copies.push_back({*std::move(snapshot)});
+  }
+  if (!request.foreign_batches.empty()) {
+    CommandLog log(signer);
+    merge_trusted_batches(log, request.foreign_batches);
+    copies.push_back(
+        {extract_records(log), std::ranges::all_of(log.get_runs(), [&](const auto& run) {
+           return log.has_valid_signature(run.second);
+         })});
+  }
+  return copies;
+}
+
 }  // namespace
 
 Task<Result<Commands>> list_initial_commands(KeyValueStore& store, const CommandLog& log,
@@ -146,64 +202,54 @@ Task<Result<Commands>> list_initial_commands(KeyValueStore& store, const Command
   co_return list_import_commands(snapshot, log, {.is_store = true});
 }
 
-Task<Result<std::size_t>> LegacyImporter::import_snapshot(HttpRequest request) {
-  const Result<LegacySnapshot> snapshot = parse_legacy_snapshot(request.body);
-  VOXCAST_CO_RETURN_IF_ERROR(snapshot);
-  std::vector<LegacySnapshot> copies;
-  for (const std::string& text : snapshot->signed_copies) {
-    if (auto copy = verify_signed_copy(text, signer_)) copies.push_back(*std::move(copy));
+Task<Result<std::size_t>> import_records(LogStore& log_store, KeyValueStore& store,
+                                         DocumentSigner signer, Duration wall_time,
+                                         HttpRequest request) {
+  const bool is_operator = request.peer_role == Role::Operator;
+  Result<ImportRequest> records = parse_fields<ImportRequest>(std::move(request.body));
+  VOXCAST_CO_RETURN_IF_ERROR(records);
+  Result<std::vector<Copy>> copies = list_copies(*records, signer);
+  VOXCAST_CO_RETURN_IF_ERROR(copies);
+  if (is_operator) {
+    if (has_later_expiry_horizon(records->batches, wall_time)) {
+      co_return make_error(ErrorCode::InvalidInput,
+                           "the node's log has dropped revocations that expire after the present "
+                           "time of the control node");
+    }
+    VOXCAST_CO_RETURN_IF_ERROR(
+        co_await log_store.store_batches(std::move(records->batches), BatchTrust::Trusted));
   }
-  const Result<bool> accepts_unsigned =
-      co_await accepts_unsigned_records(request.peer_role, request.peer_name);
-  VOXCAST_CO_RETURN_IF_ERROR(accepts_unsigned);
-  if (*accepts_unsigned) copies.push_back(*snapshot);
 
   const Transaction read{.reads = {{migrated_version_key}}};
-  const Result<TransactionResult> stored = co_await store_.await_transaction(read);
+  const Result<TransactionResult> stored = co_await store.await_transaction(read);
   VOXCAST_CO_RETURN_IF_ERROR(stored);
   const auto version =
       parse_json_value<StoreVersion>(stored->reads[0].empty() ? "" : stored->reads[0][0].value);
-  for (LegacySnapshot& copy : copies) {
+  const NodeName& holder_name = is_operator ? records->holder_name : request.peer_name;
+  std::size_t refused_count = 0;
+  for (Copy& copy : *copies) {
+    LegacySnapshot& snapshot = copy.snapshot;
     // A copy yields to the store that it was read from, since it may be damaged, and since that
     // store itself drops expired relays. A node may have revocations directly from an operator.
-    if (version && copy.store_id == version->first && copy.revision <= version->second) {
-      copy.membership = {};
-      copy.node_versions.clear();
+    if (version && snapshot.store_id == version->first && snapshot.revision <= version->second) {
+      snapshot.membership = {};
+      snapshot.node_versions.clear();
     }
+    const bool is_accepted = copy.is_signed || is_operator;
+    // A running node registers by itself, so a refused registration is no loss.
     const ImportOptions options{
-        .adds_nodes = find_node(copy.membership, request.peer_name) != nullptr,
-        .restores_live_state = request.peer_role == Role::Encoder};
+        .adds_nodes = is_accepted && find_node(snapshot.membership, holder_name) != nullptr,
+        .restores_live_state = is_accepted && request.peer_role == Role::Encoder};
+    std::size_t count = 0;
     const LogStore::CommandFactory make_commands = [&](const CommandLog& log) {
-      return list_import_commands(copy, log, options);
+      Commands commands = list_import_commands(snapshot, log, options);
+      count = commands.size();
+      return is_accepted ? commands : Commands();
     };
-    VOXCAST_CO_RETURN_IF_ERROR(co_await log_store_.append_commands(make_commands));
+    VOXCAST_CO_RETURN_IF_ERROR(co_await log_store.append_commands(make_commands));
+    if (!is_accepted) refused_count += count;
   }
-  co_return static_cast<std::size_t>(
-      std::ranges::count_if(snapshot->revoked_tickets, [this](const std::string& id) {
-        return !log_store_.get_log().get_revocations().contains_revocation({id});
-      }));
-}
-
-Task<Status> LegacyImporter::finish_import(HttpRequest request) {
-  if (!restores_unsigned_records(request.peer_role))
-    co_return make_error(ErrorCode::PermissionDenied,
-                         "the caller's role imports no unsigned record");
-  // Another id would undo an earlier call.
-  VOXCAST_CO_RETURN_IF_ERROR(co_await log_store_.wait_for_refresh());
-  if (request.body != log_store_.get_store_id())
-    co_return make_error(ErrorCode::Conflict, "the store has the id " + log_store_.get_store_id());
-  const Transaction change{.puts = {{restored_node_prefix + request.peer_name, request.body}}};
-  VOXCAST_CO_RETURN_IF_ERROR(co_await store_.await_transaction(change));
-  co_return Status();
-}
-
-Task<Result<bool>> LegacyImporter::accepts_unsigned_records(Role role, NodeName name) {
-  if (!restores_unsigned_records(role)) co_return false;
-  const Transaction read{.reads = {{store_id_key}, {restored_node_prefix + name}}};
-  const Result<TransactionResult> result = co_await store_.await_transaction(read);
-  VOXCAST_CO_RETURN_IF_ERROR(result);
-  co_return result->reads[0].empty() || result->reads[1].empty() ||
-      result->reads[0][0].value != result->reads[1][0].value;
+  co_return refused_count;
 }
 
 }  // namespace voxcast

@@ -8,11 +8,16 @@
 // be repeated, and any number of copies can arrive in any order.
 namespace voxcast {
 
-// The disks of 0.1.0 have no signatures: it relies on the encoders' copies, and its backup is an
-// archive node's. The same holds for a backup whose signatures are no longer valid.
-constexpr bool restores_unsigned_records(Role role) {
-  return role == Role::Encoder || role == Role::Archive;
-}
+// What a node holds besides commands with a valid signature.
+struct ImportRequest {
+  NodeName holder_name;
+  std::string legacy_snapshot;                // Empty, or a result of format_legacy_snapshot().
+  std::vector<CommandBatch> foreign_batches;  // As in SavedMembership.
+  std::vector<CommandBatch> batches;          // Only from an operator: the node's log.
+  static auto get_fields(auto& self) {
+    return std::tie(self.holder_name, self.legacy_snapshot, self.foreign_batches, self.batches);
+  }
+};
 
 // For LogStoreOptions::list_initial_commands: the records that an earlier release has left in
 // store, or else those of configuration.
@@ -21,22 +26,12 @@ Task<Result<std::vector<Command>>> list_initial_commands(KeyValueStore& store,
                                                          const Membership& configuration,
                                                          Duration wall_time);
 
-// Serves control_routes::import_snapshot and finish_import.
-class LegacyImporter {
- public:
-  LegacyImporter(LogStore& log_store, KeyValueStore& store, DocumentSigner signer)
-      : log_store_(log_store), store_(store), signer_(std::move(signer)) {}
-
-  // Returns the number of the snapshot's revocations that were refused for lack of a signature.
-  Task<Result<std::size_t>> import_snapshot(HttpRequest request);
-  Task<Status> finish_import(HttpRequest request);
-  // True for an encoder or archive node, until its finish_import() in this store.
-  Task<Result<bool>> accepts_unsigned_records(Role role, NodeName name);
-
- private:
-  LogStore& log_store_;
-  KeyValueStore& store_;
-  DocumentSigner signer_;
-};
+// Serves control_routes::import_records. A node's request counts only as far as a control node or
+// an operator has signed it; the result is the number of commands that the rest would add. All of
+// an operator's request counts, since the disks of 0.1.0 have no signatures, and those of a backup
+// may no longer be valid.
+Task<Result<std::size_t>> import_records(LogStore& log_store, KeyValueStore& store,
+                                         DocumentSigner signer, Duration wall_time,
+                                         HttpRequest request);
 
 }  // namespace voxcast

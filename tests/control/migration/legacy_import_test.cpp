@@ -148,23 +148,26 @@ TEST_F(LegacyImportTest, ARelaysUnsignedOrAlteredCopyCountsOnlyOnThatRelay) {
   EXPECT_TRUE(stop_last_node().legacy_snapshot);
 }
 
-TEST_F(LegacyImportTest, AnArchiveNodesUnsignedBackupIsRestored) {
-  start_node(Role::Archive, "archive", make_disk(format_snapshot("archive")));
+TEST_F(LegacyImportTest, AnUnsignedBackupIsReportedUntilTheOperatorImportsIt) {
+  const MembershipFollower& archive =
+      start_node(Role::Archive, "archive", make_disk(format_snapshot("archive")));
+  EXPECT_TRUE(archive.is_connected() && archive.has_unsigned_records());
+  EXPECT_EQ(find_stage(archive.get_membership(), "side")->state, StageState::Hold);
+  request_count = 0;
+  clock.advance_by(10s);
+  EXPECT_LE(request_count, 8);
+  ASSERT_EQ(import_node_records("archive"), 200);
   expect_stored_records();
+  EXPECT_FALSE(archive.has_unsigned_records());
+  EXPECT_FALSE(stop_last_node().legacy_snapshot);
 }
 
 TEST_F(LegacyImportTest, ABackupOnAMachineWithAnotherNameRestoresNoLostMachine) {
   start_node(Role::Archive, "new", make_disk(format_snapshot("lost")));
+  ASSERT_EQ(import_node_records("new"), 200);
   for (const char* name : {"lost", "added", "configured"})
     EXPECT_EQ(find_node(followers.back().get_membership(), name), nullptr) << name;
   EXPECT_EQ(list_revoked_tickets(get_stored_log()), Names{"refunded"});
-}
-
-TEST_F(LegacyImportTest, AnUnsignedBackupAfterTheNodesFirstStartIsReportedOnce) {
-  take_backup(Role::Archive, "archive");
-  start_node(Role::Archive, "archive", make_disk(format_snapshot("archive")), 12s);
-  EXPECT_TRUE(followers.back().is_connected());
-  EXPECT_EQ(refused_ticket_count, 1U);
 }
 
 TEST_F(LegacyImportTest, AnOldCopyDoesNotUndoALaterRegistration) {
