@@ -167,7 +167,8 @@ struct SessionStatus {
   // it. Zero if none is younger than max_backbone_age.
   Duration frame_age{};
   // Send a DirectoryRequest unless the RelayList and every StageList of this version have arrived.
-  std::uint32_t directory_version = 0;
+  // See make_directory_version().
+  std::uint64_t directory_version = 0;
   // The 95th percentile of frame_age in the last few seconds, plus an allowance for the loss that
   // this relay causes. Zero if unknown. It compares the relays of one region.
   Duration delivery_age{};
@@ -239,9 +240,19 @@ struct StageProof {
   static auto get_fields(auto& self) { return std::tie(self.token); }
 };
 
+// A stage command changes only stage_hash, so that a viewer keeps its list of relays.
+constexpr std::uint64_t make_directory_version(std::uint32_t relay_hash, std::uint32_t stage_hash) {
+  return std::uint64_t{stage_hash} << 32 | relay_hash;
+}
+constexpr std::uint32_t get_relay_hash(std::uint64_t directory_version) {
+  return static_cast<std::uint32_t>(directory_version);
+}
+
 // Requests a page of the list of all relays. The first page is followed by the StageList.
 struct DirectoryRequest {
   static constexpr MessageType type = MessageType::DirectoryRequest;
+  // As first_relay_index, it is answered by a RelayList without other relays, and the StageList.
+  static constexpr std::uint32_t only_stages = UINT32_MAX;
   std::uint32_t first_relay_index = 0;
   static auto get_fields(auto& self) { return std::tie(self.first_relay_index); }
 };
@@ -254,7 +265,7 @@ struct RelayListPage {
 
 struct RelayList {
   static constexpr MessageType type = MessageType::RelayList;
-  std::uint32_t directory_version = 0;
+  std::uint64_t directory_version = 0;
   RelayContact sender;
   // Without page, a random sample that alternates between the sender's region and the others. It
   // may include dead relays.
@@ -275,7 +286,7 @@ struct StageListEntry {
 // The stages that the ticket allows, sorted by name. A long list takes several messages.
 struct StageList {
   static constexpr MessageType type = MessageType::StageList;
-  std::uint32_t directory_version = 0;
+  std::uint64_t directory_version = 0;
   std::uint16_t total_count = 0;
   std::uint16_t first_index = 0;
   std::vector<StageListEntry> stages;

@@ -46,7 +46,7 @@ bool RelayDirectory::handle_relay_list(KnownRelay& sender, const RelayList& list
     std::span learned(std::ranges::find(relays_, false, &KnownRelay::is_initial), relays_.end());
     random_.shuffle_range(learned);
   }
-  if (!list.page || list.directory_version != relay_list_version_ ||
+  if (!list.page || get_relay_hash(list.directory_version) != relay_hash_ ||
       list.page->first_index != next_relay_index_) {
     return false;
   }
@@ -98,13 +98,14 @@ KnownRelay* RelayDirectory::add_contact(const RelayContact& contact) {
   return relay;
 }
 
-std::optional<DirectoryRequest> RelayDirectory::make_request(std::uint32_t directory_version) {
-  if (std::exchange(relay_list_version_, directory_version) != directory_version) {
+std::optional<DirectoryRequest> RelayDirectory::make_request(std::uint64_t directory_version) {
+  const std::uint32_t relay_hash = get_relay_hash(directory_version);
+  if (std::exchange(relay_hash_, relay_hash) != relay_hash) {
     next_relay_index_ = 0;
     for (KnownRelay& relay : relays_) relay.is_listed = false;
   }
   if (!next_relay_index_ && stage_list_version_ == directory_version) return std::nullopt;
-  return DirectoryRequest{next_relay_index_.value_or(0)};
+  return DirectoryRequest{next_relay_index_.value_or(DirectoryRequest::only_stages)};
 }
 
 KnownRelay* RelayDirectory::find_relay(const Address& address) {

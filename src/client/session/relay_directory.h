@@ -56,7 +56,7 @@ class RelayDirectory {
   // Adds or updates a relay. Returns null if contact has no usable address.
   KnownRelay* add_contact(const RelayContact& contact);
   // Returns nothing if all relays and stages of the primary's directory_version have arrived.
-  std::optional<DirectoryRequest> make_request(std::uint32_t directory_version);
+  std::optional<DirectoryRequest> make_request(std::uint64_t directory_version);
 
   void clear_retry_times() {
     for (KnownRelay& relay : relays_) relay.retry_time = TimePoint::min();
@@ -119,10 +119,10 @@ class RelayDirectory {
   int refusal_count_ = 0;  // Of handshakes, since one connected; saturates.
   TimePoint last_backoff_end_time_ = TimePoint::min();
   Random random_;
-  std::optional<std::uint32_t> relay_list_version_;
+  std::optional<std::uint32_t> relay_hash_;
   std::optional<std::uint32_t> next_relay_index_;  // Absent once that version is complete.
   std::uint64_t page_sender_hash_ = 0;  // The name_hash of the relay that sent the last page.
-  std::optional<std::uint32_t> stage_list_version_;
+  std::optional<std::uint64_t> stage_list_version_;
   std::vector<StageListEntry> stages_;
   StageList partial_stage_list_;
 };

@@ -7,7 +7,7 @@
 namespace voxcast {
 namespace {
 
-constexpr std::size_t stage_list_header_size = 16;
+constexpr std::size_t stage_list_header_size = 20;
 constexpr std::size_t stages_per_message =
     (max_downlink_message_size - stage_list_header_size) / (max_name_size + 2);
 
@@ -63,6 +63,8 @@ RelayList ViewerDirectory::draw_relay_list() {
 }
 
 RelayList ViewerDirectory::make_relay_page(std::uint32_t first_index) const {
+  if (first_index == DirectoryRequest::only_stages)
+    return {.directory_version = get_version(), .sender = own_contact_};
   RelayList list{
       .directory_version = get_version(), .sender = own_contact_, .page = {{first_index}}};
   const std::size_t local_count = local_relays_.size();

@@ -15,7 +15,7 @@ class ViewerDirectory {
 
   void apply_configuration(const ShardConfiguration& configuration);
   // A hash of the relays, the stages and their states, since a viewer compares it across relays.
-  std::uint32_t get_version() const { return relay_hash_ ^ stage_hash_; }
+  std::uint64_t get_version() const { return make_directory_version(relay_hash_, stage_hash_); }
 
   // Each message fits one datagram.
   RelayList draw_relay_list();

@@ -90,7 +90,7 @@ StreamSample ViewerSession::sample_stream() {
   return sample;
 }
 
-SessionStatus ViewerSession::make_status(std::uint32_t directory_version) {
+SessionStatus ViewerSession::make_status(std::uint64_t directory_version) {
   ++status.sequence_number;
   status.directory_version = directory_version;
   return status;

@@ -23,7 +23,7 @@ struct ViewerSession {
   bool apply_stage_state(const ShardStage* stage, bool is_draining);
   // Updates sender_status and path_loss. Requires a sender.
   StreamSample sample_stream();
-  SessionStatus make_status(std::uint32_t directory_version);
+  SessionStatus make_status(std::uint64_t directory_version);
   // Requires a sender.
   Seat make_seat(TimePoint now, ClusterTime cluster_now, const AdmissionBudget& budget) const;
   void add_to_audience(AudienceStatus& audience, bool is_egress_limited) const;

@@ -54,6 +54,21 @@ TEST(RelayDirectoryTest, PublishesOnlyACompleteStageListOfOneVersion) {
   EXPECT_FALSE(directory.make_request(1));
 }
 
+TEST(RelayDirectoryTest, AChangeOfOnlyTheStagesRequestsNoRelay) {
+  RelayDirectory directory({}, false, 1);
+  KnownRelay sender;
+  directory.make_request(make_directory_version(7, 1));
+  // The stages change during the download.
+  const std::uint64_t version = make_directory_version(7, 2);
+  directory.handle_relay_list(sender, {version, {}, {{.address = {"a", 1}}}, {{0, true}}});
+  EXPECT_EQ(directory.make_request(version)->first_relay_index, DirectoryRequest::only_stages);
+  directory.handle_relay_list(sender, {version});
+  directory.handle_stage_list({version, 1, 0, {{"main"}}});
+  EXPECT_FALSE(directory.make_request(version));
+  EXPECT_TRUE(directory.find_relay({"a", 1}));
+  EXPECT_EQ(directory.make_request(make_directory_version(8, 2))->first_relay_index, 0U);
+}
+
 TEST(RelayDirectoryTest, RestartsTheListIfALaterPageComesFromAnotherRelay) {
   RelayDirectory directory({}, false, 1);
   KnownRelay sender;

@@ -29,7 +29,9 @@ TEST(ViewerDirectory, PagesFitAMessageAndListEveryOtherRelayOnce) {
     is_last = list.page.value().is_last;
   }
   EXPECT_EQ(names.size(), 299U);
-  EXPECT_TRUE(directory.make_relay_page(UINT32_MAX).other_relays.empty());
+  EXPECT_TRUE(directory.make_relay_page(UINT32_MAX - 1).other_relays.empty());
+  const RelayList stage_request = directory.make_relay_page(DirectoryRequest::only_stages);
+  EXPECT_TRUE(stage_request.other_relays.empty() && !stage_request.page);
 }
 
 TEST(ViewerDirectory, RelaysHaveEqualVersionsExactlyIfTheirContentsAreEqual) {
@@ -46,6 +48,7 @@ TEST(ViewerDirectory, RelaysHaveEqualVersionsExactlyIfTheirContentsAreEqual) {
   EXPECT_NE(first.get_version(), second.get_version());
   second.apply_configuration(make_configuration({"a", "b"}, StageState::Hold));
   EXPECT_NE(first.get_version(), second.get_version());
+  EXPECT_EQ(get_relay_hash(first.get_version()), get_relay_hash(second.get_version()));
   second.apply_configuration(make_configuration({"a", "b"}, StageState::Live));
   EXPECT_EQ(first.get_version(), second.get_version());
 }
