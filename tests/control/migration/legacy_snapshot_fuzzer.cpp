@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "core/bytes.h"
+
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace voxcast;
   const std::string_view text = as_string_view({data, size});
