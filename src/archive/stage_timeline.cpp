@@ -244,7 +244,8 @@ StageTimeline make_stage_timeline(const StageName& stage, const std::set<ShowEve
 }
 
 ClusterTime find_earliest_live_time(const StageRecord& stage, ClusterTime time) {
-  if (stage.state == StageState::Live || time <= stage.state_change_time) return time;
+  if (stage.state == StageState::Live || time + max_command_lead < stage.state_change_time)
+    return time;
   if (stage.show.has_started() && !is_show_break(stage.state, StageState::Live)) return time;
   const StageTimeline timeline = make_stage_timeline(stage.name, {}, &stage);
   const IntervalIndex index = get_interval_index(time);

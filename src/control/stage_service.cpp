@@ -1,5 +1,7 @@
 #include "control/stage_service.h"
 
+#include <algorithm>
+
 #include <fmt/core.h>
 
 #include "control/json_types.h"
@@ -139,29 +141,40 @@ Task<Result<std::string>> StageService::remove_stage(StageName name) {
 
 void StageService::handle_change(const std::set<CommandKey>& keys) {
   for (const auto& [name, command] : own_commands_) {
-    if (keys.contains({CommandKind::StageState, name}) &&
-        make_repeated_command(read_stage_log(log_store_.get_log(), name), command.id))
-      tasks_.start_task(repeat_command(name));
+    if ((keys.contains({CommandKind::StageState, name}) ||
+         keys.contains({CommandKind::StageSettings, name})) &&
+        !list_repetitions(log_store_.get_log(), name).empty())
+      tasks_.start_task(append_commands(
+          name, [this, name](const CommandLog& log) { return list_repetitions(log, name); }));
   }
 }
 
-Task<Status> StageService::repeat_command(StageName name) {
-  const LogStore::CommandFactory make_commands = [&](const CommandLog& log) {
-    const auto [id, quorum_epoch] = own_commands_.at(name);
-    const std::optional<StageEntry> entry = make_repeated_command(read_stage_log(log, name), id);
-    if (!entry || quorum_epoch != log_store_.get_quorum_epoch()) return Commands();
-    return Commands{make_command(name, *entry)};
-  };
-  VOXCAST_CO_RETURN_IF_ERROR(co_await append_commands(name, make_commands));
-  co_return Status();
+Commands StageService::list_repetitions(const CommandLog& log, const StageName& name) const {
+  const auto& [id, quorum_epoch, settings] = own_commands_.at(name);
+  const StageLog stage_log = read_stage_log(log, name);
+  if (quorum_epoch != log_store_.get_quorum_epoch() ||
+      std::ranges::count(stage_log.get_heads(), id) == 0)
+    return {};
+  Commands commands;
+  if (const std::optional<StageEntry> entry = make_repeated_command(stage_log, id))
+    commands.push_back(make_command(name, *entry));
+  const Duration wall_time = stage_log.find_entry(id)->wall_time;
+  const LogEntry* head = find_latest_head(log.get_heads({CommandKind::StageSettings, name}));
+  if (settings && !find_stage_settings(log, name) && head->command.wall_time < wall_time)
+    commands.push_back(make_settings_command(log, *settings, head->command.wall_time));
+  return commands;
 }
 
 Task<Result<std::vector<CommandId>>> StageService::append_commands(
     StageName name, LogStore::CommandFactory make_commands) {
   const std::uint64_t quorum_epoch = log_store_.get_quorum_epoch();
   const auto ids = co_await log_store_.append_commands(std::move(make_commands));
-  if (ids && !ids->empty()) {
-    own_commands_[name] = {ids->front().run, quorum_epoch};
+  const CommandLog& log = log_store_.get_log();
+  if (ids && !ids->empty() && read_stage_log(log, name).find_entry(ids->front().run) != nullptr) {
+    OwnCommand& own = own_commands_[name];
+    own.id = ids->front().run;
+    own.quorum_epoch = quorum_epoch;
+    if (auto settings = find_stage_settings(log, name)) own.settings = std::move(settings);
     // Another old command may have arrived meanwhile.
     handle_change({{CommandKind::StageState, name}});
   }

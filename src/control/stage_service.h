@@ -17,20 +17,22 @@ class StageService {
 
   static bool handles_target(std::string_view target);
   Task<Result<std::string>> serve_request(HttpRequest request);
-  // Repeats this node's Live commands that a command of an earlier store has begun to block.
+  // Repeats this node's last command of a stage if an earlier store's command blocks it, or removes
+  // the stage.
   void handle_change(const std::set<CommandKey>& keys);
 
  private:
   struct OwnCommand {
     StageCommandId id = 0;
     std::uint64_t quorum_epoch = 0;
+    std::optional<StageRecord> settings;  // When it was stored.
   };
 
   Task<Result<std::string>> read_stage(StageName name);
   Task<Result<std::string>> change_state(std::string body);
   Task<Result<std::string>> put_stage(std::string body);
   Task<Result<std::string>> remove_stage(StageName name);
-  Task<Status> repeat_command(StageName name);
+  std::vector<Command> list_repetitions(const CommandLog& log, const StageName& name) const;
   // Remembers a stage's command, which make_commands must return first, for its repetition.
   Task<Result<std::vector<CommandId>>> append_commands(StageName name,
                                                        LogStore::CommandFactory make_commands);

@@ -49,7 +49,9 @@ class StageModel : private StageFixture {
     expected_state = static_cast<StageState>(random.draw_index(4));
     set_state("main", *expected_state, time);
     expects_removal = expected_state == Ended && random.draw_bernoulli(0.5);
-    if (expects_removal) remove_stage("main");
+    if (!expects_removal) return;
+    remove_stage("main");
+    expected_frame_rate_hz.reset();
   }
 
   void synchronize_node(std::size_t index) {

@@ -75,6 +75,7 @@ class RelayClusterFixture : public testing::Test {
     auto& host = network.get_host(name);
     handlers_[name] = std::make_unique<LoggedHandler>(host, handler, *logs[name], host.record.role);
     host.set_handler(handlers_[name].get());
+    if (are_logs_current) logs[name]->set_links({});
   }
 
   void kill_node(const NodeName& name) {
@@ -169,6 +170,7 @@ class RelayClusterFixture : public testing::Test {
   std::size_t fine_layer_size = 100;
   std::map<NodeName, EncoderBehavior> encoder_behaviors;
   std::map<NodeName, std::unique_ptr<LogReplica>> logs;
+  bool are_logs_current = true;    // As if each node had reached a control node at its start.
   MediaRecorder* spool = nullptr;  // Of every encoder.
   std::map<NodeName, std::unique_ptr<EncoderNode>> encoders;
   std::map<NodeName, std::unique_ptr<RelayNode>> relays;

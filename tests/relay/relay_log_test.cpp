@@ -8,6 +8,7 @@ namespace {
 class RelayLogTest : public AccessFixture {
  protected:
   void start_nodes(int relay_count) {
+    are_logs_current = false;
     add_node("encoder", Role::Encoder);
     for (int index = 0; index < relay_count; ++index)
       add_node("relay-" + std::to_string(index), Role::Relay);
