@@ -14,7 +14,7 @@ inline constexpr const char* refresh_log = "/control/log/refresh";
 // On every other node. Body: a CommandId. Once the node has that command, returns the names of the
 // relays below it that have it too. Fails with NotFound after max_await_duration.
 inline constexpr const char* await_command = "/log/await";
-inline constexpr Duration max_await_duration = 700ms;
+inline constexpr Duration max_await_duration = 500ms;
 
 // Returns a MembershipSnapshot that has every change before the request.
 inline constexpr const char* get_membership = "/control/membership";

@@ -275,7 +275,8 @@ Task<Result<std::string>> MembershipFollower::await_command(std::string body) {
   };
   std::ignore = co_await wait_until(
       [&] {
-        return get_log().contains_command(*id) && has_subtree() && !replica_.is_catching_up();
+        return get_log().contains_command(*id) && has_subtree() &&
+               replica_.get_links().subtree.is_complete && !replica_.is_catching_up();
       },
       control_routes::max_await_duration);
   if (!get_log().contains_command(*id))

@@ -70,7 +70,7 @@ TEST_F(CommandConfirmationTest, ReportsADeadRootAndAPendingRelayButNoneBelowThem
   const Confirmation confirmation = confirm_within(3s);
   EXPECT_EQ(confirmation.unreachable_nodes, std::vector{relays[0]});
   EXPECT_EQ(confirmation.pending_nodes, std::vector{relays[7]});
-  EXPECT_LE(request_count, 20);
+  EXPECT_LE(request_count, 40);
 }
 
 }  // namespace

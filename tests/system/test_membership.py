@@ -65,7 +65,8 @@ def test_stage_remove_and_add_report_their_effect_just_after_a_machine_dies(clus
         assert [stage["state"] for stage in cluster.get_node(name)["stages"]] == ["live"]
 
 
-def test_stage_add_fails_while_a_relay_does_not_know_the_stage(new_cluster):
+@pytest.mark.parametrize("has_encoder", [False, True])
+def test_stage_add_fails_only_while_a_relay_does_not_know_the_stage(new_cluster, has_encoder):
     cluster = new_cluster
     cluster.start_nodes("--rigs", 0, "--encoders", 1, "--relays", 1, "--archives", 0)
     nodes = cluster.get_status()["nodes"]
@@ -75,17 +76,22 @@ def test_stage_add_fails_while_a_relay_does_not_know_the_stage(new_cluster):
     for index, node in enumerate(nodes):
         if node["role"] == "control":
             text = text.replace(node["address"], f"{cluster.host}:{7990 + index}")
-        if node["role"] != "relay":
+        if node["role"] == "control" or (node["role"] == "encoder" and has_encoder):
             cluster.start_command(node["role"], "--name", node["name"])
     (cluster.directory / "relay.toml").write_text(text)
     cluster.start_command("relay", "--name", "relay-1", "--config", cluster.directory / "relay.toml")
-    wait_until(lambda: all(node["is_ready"] for node in cluster.get_status()["nodes"]))
+    wait_until(lambda: all(node["is_ready"] for node in cluster.get_status()["nodes"] if has_encoder or node["role"] == "control"))
+    wait_until(lambda: cluster.get_node("relay-1")["is_reachable"])
 
     with cluster.config_path.open("a") as config:
         config.write("[stages.side]\ninitial_state = 'live'\n")
     result = cluster.run_command("stage", "add", "side", check=False)
-    assert (result.returncode, result.stdout) == (1, "")
-    assert "is stored, but these nodes do not apply it yet: relay-1" in result.stderr
+    if has_encoder:  # It passes the commands on.
+        assert result.returncode == 0
+        assert [stage["name"] for stage in cluster.fetch_node_stages("relay-1")] == ["main", "side"]
+    else:
+        assert (result.returncode, result.stdout) == (1, "")
+        assert "is stored, but these nodes do not apply it yet: relay-1" in result.stderr
 
 
 def test_a_changed_voxel_size_reaches_a_running_rig(new_cluster, tmp_path):

@@ -15,7 +15,7 @@ constexpr Duration new_link_duration = source_timeout + following_probe_interval
 // The role closes its connections without notice. This exceeds the transport's own timeout.
 constexpr Duration link_timeout = 40s;
 // A relay reports its subtree without the relays that take longer.
-constexpr Duration subtree_timeout = 150ms;
+constexpr Duration subtree_timeout = 300ms;
 constexpr Duration min_update_interval = 20ms;
 constexpr Duration download_retry_interval = 250ms;
 constexpr int max_download_timeout_count = 4;
@@ -283,19 +283,20 @@ TimePoint LogPeers::update_subtree(TimePoint now) {
   if (position.digest != log_.get_digest()) return no_timeout;
   std::set<std::uint32_t> indices;
   if (position.node_index) indices.insert(*position.node_index);
+  bool is_complete = true;
   for (const auto& [connection, link] : links_) {
-    if (link.subtree.digest == position.digest) {
-      indices.merge(link.subtree.get_indices());
-    } else if (link.is_follower && link.status->reports_subtree &&
-               now < log_change_time_ + subtree_timeout) {
-      return log_change_time_ + subtree_timeout;
-    }
+    const bool has_report = link.subtree.digest == position.digest;
+    if (has_report) indices.merge(link.subtree.get_indices());
+    if (link.is_follower && link.status->reports_subtree)
+      is_complete &= has_report && link.subtree.is_complete;
   }
+  if (!is_complete && now < log_change_time_ + subtree_timeout)
+    return log_change_time_ + subtree_timeout;
   LogReplica::Links links = replica_.get_links();
-  links.subtree.digest = position.digest;
+  links.subtree = {.digest = position.digest, .is_complete = is_complete};
   links.subtree.set_indices(indices);
   replica_.set_links(links);
-  return no_timeout;
+  return is_complete ? no_timeout : now + following_probe_interval;
 }
 
 bool LogPeers::owes_subtree(ConnectionId connection, const Link& link) const {

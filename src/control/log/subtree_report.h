@@ -14,8 +14,11 @@ struct SubtreeReport {
   std::uint64_t digest = 0;
   // The differences between the relays' indices in the Membership::nodes of that log, as varints.
   std::string encoded_indices;
+  bool is_complete = false;  // No relay below is still awaited.
   bool operator==(const SubtreeReport&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.digest, self.encoded_indices); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.digest, self.encoded_indices, self.is_complete);
+  }
 
   // Omits the indices that exceed max_size bytes.
   void set_indices(const std::set<std::uint32_t>& indices) {
