@@ -74,12 +74,11 @@ bool MembershipView::update_node(const NodeName& name) {
 }
 
 bool MembershipView::update_stage(const StageName& name, bool defers_live) {
-  const bool has_head = !log_.get_heads({CommandKind::StageSettings, name}).empty();
   const StageRecord* default_stage = find_stage(defaults_, name);
-  std::optional<StageRecord> stage = find_stage_settings(log_, name);
-  if (!has_head && default_stage != nullptr) stage = *default_stage;
-  const bool is_removed = stage ? stage->is_removed : has_head;
-  if (is_removed) stage = StageRecord{.name = name, .state = StageState::Ended};
+  std::optional<StageRecord> stage = find_settings_or_tombstone(log_, name);
+  if (!stage && default_stage != nullptr) stage = *default_stage;
+  const bool is_removed = stage && stage->is_removed;
+  if (is_removed) stage->state = StageState::Ended;
   if (stage) {
     // The file of an earlier release has a state that the log does not have yet.
     if (log_.list_stage_batches(name).empty() && !is_removed && default_stage != nullptr &&

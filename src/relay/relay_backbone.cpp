@@ -218,12 +218,14 @@ RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& n
   const StageId id = next_stage_id_++;
   const auto forward_layer = [this, id, name](TimePoint now, const SharedLayer& layer) {
     if (!may_forward_media()) return;
+    check_revocations(now);
     publisher_.publish_layer(now, timebase_.get_cluster_time(now), name, layer);
     broadcast_update_(now, ShardLayer{id, layer});
     record_layer_timing(now, name, *layer);
   };
   const auto forward_audio = [this, id, name](TimePoint now, const AudioPacket& packet) {
     if (!may_forward_media()) return;
+    check_revocations(now);
     publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, packet);
     broadcast_update_(now, ShardAudio{id, packet});
   };

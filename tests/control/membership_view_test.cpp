@@ -54,6 +54,7 @@ TEST_F(MembershipViewTest, KeepsEachSettingAndTheTombstoneOfAStage) {
   apply_command(make_removal_command(log, {CommandKind::StageSettings, "side"}, 2s));
   EXPECT_EQ(membership.stages.size(), 1U);
   EXPECT_TRUE(membership.removed_stages.at(0).is_removed);
+  EXPECT_EQ(membership.removed_stages.at(0).volume_m, stage.volume_m);
 }
 
 TEST_F(MembershipViewTest, AStageGoesOnAirOnlyOnceTheNodeHasCaughtUp) {

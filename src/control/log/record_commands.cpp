@@ -8,7 +8,7 @@
 namespace voxcast {
 namespace {
 
-// The payload of a removal is empty.
+// The payload of a node's removal is empty.
 constexpr std::string_view expiry_payload = "expired";
 
 struct NodePayload {
@@ -52,6 +52,7 @@ Command make_node_command(const CommandLog& log, const NodeRecord& node, Duratio
 
 Command make_settings_command(const CommandLog& log, const StageRecord& stage, Duration wall_time) {
   StageRecord settings{.name = stage.name, .state = stage.state};
+  settings.is_removed = stage.is_removed;
   copy_stage_settings(stage, settings);
   // JSON, so that a later release can add a setting.
   return make_record_command(log, {CommandKind::StageSettings, stage.name},
@@ -59,7 +60,10 @@ Command make_settings_command(const CommandLog& log, const StageRecord& stage, D
 }
 
 Command make_removal_command(const CommandLog& log, const CommandKey& key, Duration wall_time) {
-  return make_record_command(log, key, "", wall_time);
+  if (key.kind != CommandKind::StageSettings) return make_record_command(log, key, "", wall_time);
+  StageRecord stage = find_stage_settings(log, key.subject).value_or(StageRecord{key.subject});
+  stage.is_removed = true;
+  return make_settings_command(log, stage, wall_time);
 }
 
 Command make_node_expiry_command(const CommandLog& log, const NodeName& name, Duration wall_time) {
@@ -81,11 +85,17 @@ std::optional<NodeRecord> find_node_record(const CommandLog& log, const NodeName
   return std::move(payload->node);
 }
 
-std::optional<StageRecord> find_stage_settings(const CommandLog& log, const StageName& name) {
+std::optional<StageRecord> find_settings_or_tombstone(const CommandLog& log,
+                                                      const StageName& name) {
   Result<StageRecord> stage = parse_membership_json<StageRecord>(
       get_latest_payload(log, {CommandKind::StageSettings, name}));
   if (!stage || stage->name != name) return std::nullopt;
   return *std::move(stage);
+}
+
+std::optional<StageRecord> find_stage_settings(const CommandLog& log, const StageName& name) {
+  std::optional<StageRecord> stage = find_settings_or_tombstone(log, name);
+  return stage && stage->is_removed ? std::nullopt : stage;
 }
 
 }  // namespace voxcast

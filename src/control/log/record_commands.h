@@ -29,5 +29,7 @@ bool is_expired_node(std::span<const LogEntry> heads);
 std::optional<NodeRecord> find_node_record(const CommandLog& log, const NodeName& name);
 // Only the name and the settings of the result are set, and the state before any state command.
 std::optional<StageRecord> find_stage_settings(const CommandLog& log, const StageName& name);
+// A tombstone keeps the settings, with which a recording of the stage is broadcast again.
+std::optional<StageRecord> find_settings_or_tombstone(const CommandLog& log, const StageName& name);
 
 }  // namespace voxcast

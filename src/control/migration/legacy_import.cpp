@@ -67,7 +67,7 @@ void import_nodes(const LegacySnapshot& snapshot, const CommandLog& log, bool ad
 // Without a command version, the best substitute is a cluster time, which starts as a Unix time.
 Duration get_settings_time(const StageRecord& stage) {
   const auto get_count = [](ClusterTime time) { return time.time_since_epoch().count(); };
-  if (stage.is_removed) {
+  if (stage.is_removed && stage.state_change_time != ClusterTime()) {
     return convert_version(stage.state_command_version != 0 ? stage.state_command_version
                                                             : get_count(stage.state_change_time));
   }
@@ -98,8 +98,7 @@ void import_stage(const StageRecord& stage, const CommandLog& log, const ImportO
   if (!is_later(log, key, wall_time)) return;
   StageRecord settings = stage;
   if (stage.state_change_time != ClusterTime()) settings.state = StageState::Hold;
-  commands.push_back(stage.is_removed ? make_removal_command(log, key, wall_time)
-                                      : make_settings_command(log, settings, wall_time));
+  commands.push_back(make_settings_command(log, settings, wall_time));
 }
 
 Commands list_import_commands(const LegacySnapshot& snapshot, const CommandLog& log,
@@ -135,11 +134,11 @@ LegacySnapshot extract_records(const CommandLog& log) {
     if (key.kind == CommandKind::Node && !find_node_record(log, key.subject))
       snapshot.node_versions[key.subject] = wall_time.count();
     if (key.kind != CommandKind::StageSettings) continue;
-    StageRecord stage = find_stage_settings(log, key.subject)
-                            .value_or(StageRecord{.name = key.subject, .is_removed = true});
-    stage.state = StageState::Hold;
-    stage.settings_change_time = ClusterTime(wall_time);
-    snapshot.membership.stages.push_back(std::move(stage));
+    if (std::optional<StageRecord> stage = find_settings_or_tombstone(log, key.subject)) {
+      stage->state = StageState::Hold;
+      stage->settings_change_time = ClusterTime(wall_time);
+      snapshot.membership.stages.push_back(*std::move(stage));
+    }
   }
   return snapshot;
 }
