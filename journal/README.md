@@ -28,6 +28,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
 | [calibration-verdict](calibration-verdict.md) | Reporting wrong poses, units and empty cameras without a majority |
 | [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
+| [command-log-replication](command-log-replication.md) | How the log is stored, exchanged, bounded and confirmed |
 | [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |
 | [spool](spool.md) | Backfilling the archive from the encoders, and when a second is final |
