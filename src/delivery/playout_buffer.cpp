@@ -87,7 +87,6 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
   pending->layer_mask |= 1U << layer.layer_index;
   if (layer.is_last) pending->sent_layer_count = layer.layer_index + 1;
   pending->last_arrival_time = now;
-  pending->send_age = std::max(pending->send_age, layer.send_age);
   update_next_decode_time();
 }
 
@@ -311,7 +310,6 @@ double PlayoutBuffer::compute_max_decode_cost(TimePoint now, const PendingFrame&
 
 void PlayoutBuffer::record_arrival(TimePoint now, const PendingFrame& pending) {
   job_arrival_time_ = pending.last_arrival_time;
-  playout_delay_.set_send_age(pending.send_age);
   is_job_complete_ = pending.is_complete();
   // Only a repair that came too late calls for a margin. A frame that is still arriving is just
   // large, as at a scene cut, and one without any detail was cut off upstream.

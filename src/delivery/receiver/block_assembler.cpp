@@ -31,7 +31,6 @@ const ReceivedMedia& BlockAssembler::add_packet(const MediaPacket& packet) {
   block->fragments.add_packet(packet);
   const std::size_t prefix_size = block->fragments.get_prefix_size();
   if (prefix_size >= block->required_size) consume_prefix(*block, prefix_size);
-  for (ReceivedLayer& layer : media_.layers) layer.send_age = packet.send_age * send_age_unit;
   if (block->fragments.is_complete()) finish_block(*block);
   return media_;
 }

@@ -18,7 +18,6 @@ struct PendingFrame {
   double decode_cost = 0;        // Without upsampling.
   bool has_delta_form = false;
   TimePoint last_arrival_time;
-  Duration send_age{};  // The highest of its layers.
 
   bool has_base_layer() const { return (layer_mask & 1) != 0; }
   // Returns the layer count of the highest rung that has arrived.

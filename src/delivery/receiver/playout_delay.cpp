@@ -12,9 +12,7 @@ constexpr std::size_t ignored_frame_count = 5;
 // The target rates of misses, as fractions of the periods. A frame that is a little late is only
 // displayed a refresh later. Beyond max_playout_lateness, it freezes the picture or loses detail.
 constexpr double late_frame_rate = 0.9;
-constexpr double missed_frame_rate = 0.1;
-// A link's loss and jitter recur, whereas a server's failover or stall predicts little.
-constexpr double link_miss_rate = 0.02;
+constexpr double missed_frame_rate = 0.03;
 // Even before the first loss there is time for one repair: a round trip, and this much.
 constexpr Duration repair_overhead = 10ms;
 // A higher delay hardly gives repairs more time, since max_frame_age ends their wait, and a single
@@ -59,24 +57,19 @@ void PlayoutDelay::add_frame(Duration ready_age, Duration round_trip_time, Durat
 
 void PlayoutDelay::add_ready_age(Duration ready_age) {
   ready_ages_.add_sample(ready_age);
-  link_delays_.add_sample(ready_age - send_age_);
   // A stream starts with a stored frame, which is late for no lasting reason.
   if (ready_ages_.size() <= ignored_frame_count) return;
   period_max_age_ = std::max(period_max_age_, ready_age);
-  period_max_link_delay_ = std::max(period_max_link_delay_, ready_age - send_age_);
   if (++period_frame_count_ < frames_per_period) return;
   peak_latenesses_.add_sample(period_max_age_ - ready_ages_.get_quantile(0.5));
   period_max_age_ = Duration::min();
-  peak_link_latenesses_.add_sample(std::exchange(period_max_link_delay_, Duration::min()) -
-                                   link_delays_.get_quantile(0.5));
   period_frame_count_ = 0;
 }
 
 Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
   const Duration median_age = ready_ages_.get_quantile(0.5) + display_lead_;
-  const Duration covered_lateness = std::max(
-      {peak_latenesses_.get_quantile(1 - missed_frame_rate),
-       peak_link_latenesses_.get_quantile(1 - link_miss_rate), round_trip_time + repair_overhead});
+  const Duration covered_lateness = std::max(peak_latenesses_.get_quantile(1 - missed_frame_rate),
+                                             round_trip_time + repair_overhead);
   const Duration margin = std::max(peak_latenesses_.get_quantile(1 - late_frame_rate),
                                    covered_lateness - max_playout_lateness);
   const Duration max_margin = std::max(max_delay_with_margin - median_age, min_margin);

@@ -25,8 +25,6 @@ class PlayoutDelay {
     period_max_age_ = std::max(period_max_age_, ready_age);
   }
 
-  // Of the frame that add_frame() gets next.
-  void set_send_age(Duration send_age) { send_age_ = send_age; }
   void set_min_delay(Duration min_delay) { min_delay_ = min_delay; }
   // Adds to the delay. Its changes do not count as lateness.
   void set_display_lead(Duration display_lead) { display_lead_ = display_lead; }
@@ -44,11 +42,6 @@ class PlayoutDelay {
   // moves that median and leaves this distribution.
   SampleWindow<Duration, 128> peak_latenesses_;
   Duration period_max_age_ = Duration::min();
-  // The same from the send time, which excludes the servers' lateness.
-  Duration send_age_{};
-  SampleWindow<Duration, 31> link_delays_;
-  SampleWindow<Duration, 128> peak_link_latenesses_;
-  Duration period_max_link_delay_ = Duration::min();
   int period_frame_count_ = 0;
   std::optional<TimePoint> late_since_;  // Every base layer since then missed its playout time.
   Duration min_delay_{};

@@ -26,7 +26,6 @@ struct ReceivedLayer {
   std::optional<CaptureBound> capture_bound = {};  // Of a base layer, on the sender's clock.
   ByteSpan slice_table = {};                       // Of layer 1 from a backbone sender.
   std::span<const SliceHint> hints = {};           // Those of its block.
-  Duration send_age{};
 };
 
 // What one packet completed; usually nothing.

@@ -224,11 +224,6 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
       .block_id = static_cast<std::uint16_t>(initial_block_id + fragments.block_index),
       .fragment_index = static_cast<std::uint16_t>(fragments.first_index),
       .fragment_count = static_cast<std::uint16_t>(block.get_fragment_count())};
-  BlockEntry& entry = blocks_[fragments.block_index];
-  if (entry.content.frame_index && !entry.send_age)
-    entry.send_age = now - store_->get_frames()[*entry.content.frame_index].local_capture_time;
-  packet.send_age =
-      static_cast<std::uint16_t>(std::max(entry.send_age.value_or(0us), 0us) / send_age_unit);
   std::size_t size = fragments.count * wire_overhead_size;
   for (std::uint32_t offset = 0; offset < fragments.count; ++offset) {
     const MutableByteSpan message = block.get_message(packet.fragment_index);

@@ -81,7 +81,6 @@ class BlockTransmitter {
     std::uint32_t repair_allowance = 0;  // Packets that may still be retransmitted.
     BlockContent content;
     std::optional<ParityCoverage> parity;  // Chosen when the block starts to leave.
-    std::optional<Duration> send_age;
   };
   struct FragmentRange {
     std::uint64_t block_index = 0;

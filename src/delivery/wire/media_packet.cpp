@@ -8,14 +8,13 @@ namespace voxcast {
 namespace {
 
 // The wire layout, little-endian like every supported machine.
-struct [[gnu::packed]] WireHeader {
+struct WireHeader {
   MessageType type;
   MediaChannel channel;
   std::uint16_t block_id;
   std::uint32_t sequence_number;
   std::uint16_t fragment_index;
   std::uint16_t fragment_count;
-  std::uint16_t send_age;
 };
 static_assert(sizeof(WireHeader) == media_header_size);
 
@@ -23,8 +22,7 @@ static_assert(sizeof(WireHeader) == media_header_size);
 
 std::array<std::uint8_t, media_header_size> serialize_media_header(const MediaPacket& packet) {
   const WireHeader header{MessageType::Media,     packet.channel,        packet.block_id,
-                          packet.sequence_number, packet.fragment_index, packet.fragment_count,
-                          packet.send_age};
+                          packet.sequence_number, packet.fragment_index, packet.fragment_count};
   std::array<std::uint8_t, media_header_size> bytes;
   std::memcpy(bytes.data(), &header, sizeof(header));
   return bytes;
@@ -45,8 +43,7 @@ std::optional<MediaPacket> parse_media_packet(ByteSpan message) {
     return std::nullopt;
   }
   return MediaPacket{header.channel,        header.sequence_number, header.block_id,
-                     header.fragment_index, header.fragment_count,  fragment,
-                     header.send_age};
+                     header.fragment_index, header.fragment_count,  fragment};
 }
 
 }  // namespace voxcast

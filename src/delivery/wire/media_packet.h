@@ -13,7 +13,7 @@ namespace voxcast {
 // Distinguishes the subscriptions of one connection, concurrent or successive.
 using MediaChannel = std::uint8_t;
 
-inline constexpr std::size_t media_header_size = 14;
+inline constexpr std::size_t media_header_size = 12;
 // Every fragment of a block but the last has this size, so that a burst is one GSO batch.
 inline constexpr std::size_t fragment_size = max_downlink_message_size - media_header_size;
 // Holds both forms of the largest layer of a 1,000,000-point frame several times over.
@@ -51,8 +51,6 @@ inline constexpr std::size_t full_packet_size = packet_overhead_size + fragment_
 inline constexpr std::uint32_t initial_sequence_number = 0xffff'fc00;
 inline constexpr std::uint16_t initial_block_id = 0xffe0;
 
-inline constexpr Duration send_age_unit = 100us;
-
 struct MediaPacket {
   MediaChannel channel = 0;
   std::uint32_t sequence_number = 0;  // Wraps. A retransmission has a new one.
@@ -60,7 +58,6 @@ struct MediaPacket {
   std::uint16_t fragment_index = 0;   // Parity from fragment_count on.
   std::uint16_t fragment_count = 0;   // Without parity.
   ByteSpan fragment;
-  std::uint16_t send_age = 0;  // Of the frame when its block was first sent, in send_age_unit.
 };
 
 // Returns the bytes that precede packet.fragment.
