@@ -40,7 +40,7 @@ leaves the distribution. Seconds are scored, not frames, so the samples are the 
 - the peak that 90% of the periods exceed. A second's peak age is that of its latest frame, so a lower margin gains little, and makes every frame's display uneven;
 - the peak that 3% exceed, less the 40 ms by which a frame may be late without a freeze.
 
-It stops at a delay of 280 ms. An incomplete frame is awaited for 49 ms more, so the deadline for repairs falls only from 350 to 329 ms.
+It stops at a delay of 270 ms. An incomplete frame is awaited for 49 ms more, so the deadline for repairs falls only from 350 to 319 ms.
 
 Simulated arena, 240 viewers, with the varying encode time. Bad seconds are without LTE, and differ by about 0.1 between equal designs.
 
@@ -60,6 +60,9 @@ Simulated arena, 240 viewers, with the varying encode time. Bad seconds are with
 | The same | 2% missed | 241 | 329 | 0.57 |
 | The same | 5% missed | 239 | 323 | 0.63 |
 | The same | 2% missed from the send time, and 10% in all | 240 | 329 | 0.55 |
+| 44, a later commit | 90% late; 3% missed; at most 280 ms | 247 | 332 | 0.47 |
+| The same | At most 268 ms | 247 | 323 | 0.56 |
+| The same | At most 255 ms | 247 | 312 | 0.76 |
 
 The new margin costs about 0.1 points of good seconds, mostly freezes when a link's rate drops. No cohort mean of luma moved by over 0.02 dB, nor of geometry error by over 0.2%.
 
@@ -70,10 +73,31 @@ the link delays. Neither use of it gained in the table, nor on real processes (3
 |---|---|
 | Parity on broadband, so that 0.5% of the frames need a repair | 246 ms against 248 |
 | Wait for a repair until 5 ms before the held frame is too old, not 17 | Late seconds on world rose from 10.9 to 14.5%, since decodes overrun |
+| Key forms, or fast forms, wherever they fit the budget | 243 and 247 ms against 243: what decoding saves, the link takes |
+| Hide a coarse frame at the end of its wait as freely as at the deadline | On busy Wi-Fi, 15 switches a minute against 18, but 1.6% bad seconds against 0.5 |
+| Wait 70 ms for a repair after a late frame; display a frame late if its successor is incomplete; hide a frame only if the next is ready within 90 ms | Each within the noise on busy Wi-Fi: 19 to 21 switches, and 0.5 to 0.6% |
 | No least margin | A move to a path that is 80 ms longer froze for 110 ms. With 15 ms it does not, and real jitter gives more anyway |
 | Count a decode's whole time | A decoder that slowed fourfold raised the delay by 74 ms. It gets less detail instead, so a decode counts for at most a frame interval |
 | Count only decoded frames | A base layer that was repaired after its successor's decode raised no margin. 3 of 24 seeds of `shallow_link_near_capacity` fell below 15 fps; with such frames, 1 of 60 |
 | Count a stream's first frames | The stored frame that starts it set the margin for 17 s |
+
+With a limit of 280 ms, on two fresh seeds, and on every recorded link trace (34 viewers each, seed 41). Each cell has the old margin, and then the new one.
+
+| Arena | Broadband | Busy Wi-Fi | Narrow link | Household | Watch party | Mobile | LTE | Weak headset |
+|---|---|---|---|---|---|---|---|---|
+| Peak age, seed 41 | 332; 243 | 363; 329 | 356; 303 | 362; 314 | 367; 322 | 359; 306 | 364; 339 | 342; 270 |
+| Seed 42 | 330; 239 | 362; 330 | 357; 308 | 353; 310 | 368; 321 | 357; 305 | 362; 337 | 341; 268 |
+| Switches a minute, seed 41 | 5; 7 | 13; 23 | 6; 9 | 17; 16 | 19; 22 | 14; 14 | 54; 68 | 8; 11 |
+| Seed 42 | 4; 7 | 15; 25 | 4; 7 | 14; 18 | 22; 22 | 12; 16 | 45; 52 | 8; 11 |
+| Longest audio gap, seed 41 | 0; 20 | 160; 120 | 0; 20 | 80; 100 | 40; 40 | 120; 140 | 1,780; 1,780 | 0; 0 |
+| Seed 42 | 0; 0 | 140; 100 | 20; 60 | 60; 60 | 80; 420 | 100; 180 | 1,200; 1,200 | 0; 0 |
+
+| Trace | AT&T LTE | T-Mobile LTE uplink | T-Mobile UMTS | Verizon EVDO | Verizon LTE | Its uplink | Its short part |
+|---|---|---|---|---|---|---|---|
+| Peak age, ms | 360; 322 | 358; 309 | 367; 336 | 9,174; 9,145 | 366; 336 | 360; 324 | 365; 338 |
+| Bad seconds, % | 13.9; 13.6 | 3.6; 3.7 | 39.6; 40.5 | 94.9; 95.3 | 19.8; 18.9 | 23.2; 23.6 | 16.6; 16.9 |
+
+So switches rise, and the longest audio gap often grows by one or two packets: a shorter delay covers less of any interruption.
 
 **Sound** now trails the playout time by 14 ms. A frame appears up to a refresh after that time, or later after a repair, so this centers their offset. It also gives audio packets 14 ms more, and holds the picture
 back that much less where a device's latency decides.

@@ -17,7 +17,7 @@ constexpr double missed_frame_rate = 0.03;
 constexpr Duration repair_overhead = 10ms;
 // A higher delay hardly gives repairs more time, since max_frame_age ends their wait, and a single
 // missing frame would leave its predecessor on display beyond that age.
-constexpr Duration max_delay_with_margin = 280ms;
+constexpr Duration max_delay_with_margin = 270ms;
 // With this margin, a move to a path that is 80 ms longer does not freeze the picture.
 constexpr Duration min_margin = 15ms;
 
