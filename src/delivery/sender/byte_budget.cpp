@@ -289,7 +289,7 @@ double ByteBudget::get_deadline_rate() const {
 Duration ByteBudget::compute_excess_delay(const Backlog& backlog) const {
   const Duration delay = backlog.queue_delay + backlog.feedback_lateness;
   const Duration allowed_delay =
-      std::min(link_.persistent_delay + max_queue_delay, backlog.max_delay);
+      std::min(link_.persistent_delay + from_milliseconds(60), backlog.max_delay);
   return std::max(delay - allowed_delay, min_excess_delay_);
 }
 

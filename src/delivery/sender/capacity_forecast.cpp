@@ -9,7 +9,7 @@
 namespace voxcast {
 namespace {
 
-constexpr Duration service_smoothing_time = 250ms;
+constexpr Duration service_smoothing_time = 170ms;
 // One long wait is usually followed by a burst, whereas a fade lengthens every wait. So a delivery
 // counts for at most this multiple of its expected time, plus max_extra_wait.
 constexpr double max_slowdown = 2;
@@ -18,7 +18,7 @@ constexpr Duration max_extra_wait = 20ms;
 constexpr double sustainable_fraction = 0.82;
 // The low quantile lies max_shortfall below the mean, or at min_low_fraction of a slower link.
 constexpr double max_shortfall = to_bytes_per_second(1.5);
-constexpr double min_low_fraction = 0.7;
+constexpr double min_low_fraction = 0.6;
 
 // Successive samples of the train capacity share no train.
 constexpr Duration sample_interval = 400ms;
@@ -28,7 +28,7 @@ constexpr int min_sample_count = 5, max_sample_count = 20;
 // With this limit, a single step of the capacity leaves the mean change below steady_change.
 constexpr double max_change = 0.6;
 // Cellular links have a mean change of about 0.25.
-constexpr double steady_change = 0.05, varying_change = 0.15;
+constexpr double steady_change = 0.05, varying_change = 0.1;
 
 }  // namespace
 

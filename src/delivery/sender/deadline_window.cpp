@@ -31,7 +31,7 @@ constexpr double min_late_fraction = 0.05;
 void DeadlineWindow::update_limit(const LinkState& link, Duration frame_interval,
                                   Duration max_delay, double base_size, double budget_size) {
   const Duration delay = link.standing_delay;
-  const double capacity = std::min(link.capacity, max_measurable_capacity);
+  const double capacity = std::min(link.sustainable_rate, max_measurable_capacity);
   if (delay < max_short_delay) {
     unqueued_share_ = std::lerp(unqueued_share_, std::min(link.receive_rate / capacity, 1.0),
                                 to_seconds(frame_interval) / to_seconds(share_smoothing_time));

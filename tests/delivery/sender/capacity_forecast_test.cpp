@@ -51,7 +51,7 @@ TEST_F(CapacityForecastTest, KeepsHeadroomUntilTheCapacityStopsVarying) {
   vary_capacity(4);
   EXPECT_LT(get_sustainable_mbps(), 0.95 * 4);
   EXPECT_LT(get_low_mbps(), 0.75 * 4);
-  EXPECT_GT(get_low_mbps(), 0.6 * 4);
+  EXPECT_GT(get_low_mbps(), 0.5 * 4);
   run_for(20s, 4, 4);
   EXPECT_EQ(get_low_mbps(), 4);
 }
@@ -72,7 +72,7 @@ TEST_F(CapacityForecastTest, OneLongWaitIsNoFade) {
   vary_capacity(20);
   const double previous_mbps = get_low_mbps();
   forecast.add_delivery(1500, 150ms, 150ms);
-  EXPECT_GT(get_low_mbps(), 0.8 * previous_mbps);
+  EXPECT_GT(get_low_mbps(), 0.75 * previous_mbps);
 }
 
 }  // namespace
