@@ -5,30 +5,48 @@
 namespace voxcast::codec {
 
 void FrameReferences::start_frame(std::span<const FrameUnit> units) {
-  std::size_t stored_size = 0, point_count = 0;
   for (std::vector<Entry>& entries : entries_by_slice_) {
     for (Entry& entry : entries) {
       entry.layer_index = 0;
+      entry.expected_size = 0;
       auto& [geometry, leaves, copy] = entry.reference;
       geometry.level = 0;
       leaves.positions.clear();
       copy.clear_levels();
-      stored_size += leaves.samples.count_bytes() + copy.count_bytes() / 2;
     }
   }
-  for (const FrameUnit& unit : units) {
-    if (unit.role.kind == LayerKind::ColorTrack) point_count += unit.point_count;
-  }
-  // As the viewer moves, every slice would keep the buffers of its highest rung. A surface needs 11
-  // bytes a point, and as many for a copy, which counts half since few slices have one.
-  constexpr std::size_t max_bytes_per_point = 20, min_released_size = 8 << 20;
-  if (stored_size > std::max(max_bytes_per_point * point_count, min_released_size))
-    entries_by_slice_ = {};
-  for (const FrameUnit& unit : units) {
-    if (unit.layer_index == 0) continue;
-    std::vector<Entry>& entries = entries_by_slice_[unit.slice_index];
+  // A slice's highest unit has the first entry, whose buffers are therefore the largest.
+  for (auto unit = units.rbegin(); unit != units.rend() && unit->layer_index > 0; ++unit) {
+    std::vector<Entry>& entries = entries_by_slice_[unit->slice_index];
     const auto unused = std::ranges::find(entries, 0, &Entry::layer_index);
-    (unused != entries.end() ? *unused : entries.emplace_back()).layer_index = unit.layer_index;
+    Entry& entry = unused != entries.end() ? *unused : entries.emplace_back();
+    entry.layer_index = unit->layer_index;
+    constexpr std::size_t bytes_per_leaf = 12;  // On a surface, with the buffer's headroom.
+    if (unit->role.kind == LayerKind::ColorTrack)
+      entry.expected_size = bytes_per_leaf * unit->point_count;
+  }
+  release_buffers();
+}
+
+// As the viewer moves, every slice would keep the buffers of its highest rung.
+void FrameReferences::release_buffers() {
+  constexpr std::size_t max_excess_size = 1 << 20;
+  // A copy is as large as the samples.
+  const auto count_excess_bytes = [](const Entry& entry) {
+    const std::size_t size =
+        std::max(entry.reference.leaves.samples.count_bytes(), entry.reference.copy.count_bytes());
+    return size > 2 * entry.expected_size ? size - entry.expected_size : 0;
+  };
+  std::size_t excess_size = 0;
+  for (std::vector<Entry>& entries : entries_by_slice_) {
+    for (Entry& entry : entries) {
+      const std::size_t size = count_excess_bytes(entry);
+      if (excess_size + size > max_excess_size) {
+        entry.reference = {};
+      } else {
+        excess_size += size;
+      }
+    }
   }
 }
 

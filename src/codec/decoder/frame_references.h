@@ -29,9 +29,12 @@ class FrameReferences {
 
  private:
   struct Entry {
-    int layer_index = 0;  // 0 if the entry is unused.
+    int layer_index = 0;            // 0 if the entry is unused.
+    std::size_t expected_size = 0;  // Of the samples of its leaves.
     UnitReference reference;
   };
+
+  void release_buffers();
 
   // A slice's size changes little between frames, so its buffers rarely need to grow.
   std::array<std::vector<Entry>, max_slice_count> entries_by_slice_;

@@ -69,15 +69,22 @@ void PlaneSweep::start_sweep(const LevelNodes& nodes, Direction direction) {
 }
 
 std::span<const Position> PlaneSweep::select_surroundings(const LevelNodes& nodes, const Box& box) {
-  surroundings_.reserve(nodes.surroundings.size());
-  Position* output = surroundings_.data();
-  const auto select_range = [&output, box](const Position* begin, const Position* end) {
-    for (const Position position : std::span(begin, end)) {
-      unsigned is_inside = 1;
-      for (int axis = 0; axis < 3; ++axis)
-        is_inside &= box.get_padded_offset(position, axis) < box.get_padded_size(axis);
-      *output = position;
-      output += is_inside;
+  surroundings_.clear();
+  // The surroundings may be a whole level, of which few are near.
+  const auto select_range = [this, box](const Position* begin, const Position* end) {
+    constexpr std::ptrdiff_t chunk_size = 512;
+    for (Position selected[chunk_size]; begin < end;) {
+      const std::span chunk(begin, std::min(chunk_size, end - begin));
+      Position* output = selected;
+      for (const Position position : chunk) {
+        unsigned is_inside = 1;
+        for (int axis = 0; axis < 3; ++axis)
+          is_inside &= box.get_padded_offset(position, axis) < box.get_padded_size(axis);
+        *output = position;
+        output += is_inside;
+      }
+      surroundings_.insert(surroundings_.end(), selected, output);
+      begin += chunk.size();
     }
   };
   const Position *begin = nodes.surroundings.data(), *end = begin + nodes.surroundings.size();
@@ -87,7 +94,7 @@ std::span<const Position> PlaneSweep::select_surroundings(const LevelNodes& node
     begin = own_end;
   }
   select_range(begin, end);
-  return {surroundings_.data(), output};
+  return surroundings_;
 }
 
 void PlaneSweep::reserve_columns(std::size_t row_count, std::size_t row_size) {

@@ -61,7 +61,7 @@ class PlaneSweep {
   void erase_plane(const Plane& plane);
 
   Direction direction_ = Direction::Z;
-  AlignedBuffer<Position> surroundings_;
+  std::vector<Position> surroundings_;
   AlignedBuffer<std::uint32_t> bucket_offsets_;
   AlignedBuffer<Entry> entries_;
   std::vector<Plane> planes_;
