@@ -22,6 +22,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [handshake-priority](handshake-priority.md) | Proofs, idle time and refusals in a join storm |
 | [cpu-admission](cpu-admission.md) | A relay is full while it still sends detail |
 | [shedding-by-lag](shedding-by-lag.md) | A stalled relay sheds nothing; one governor measures utilization and lag |
+| [relay-cost-per-viewer](relay-cost-per-viewer.md) | What a viewer costs a relay, and which cache misses went |
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
 | [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |
 | [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |
@@ -138,6 +139,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-audio-beyond-declared-length](bug-audio-beyond-declared-length.md) | Sound beyond a header's length did not play (T31-4, narrowed) |
 | [bug-audio-file-length](bug-audio-file-length.md) | Audio files were silent or looped early |
 | [bug-backbone-queue](bug-backbone-queue.md) | LIVE-10: the backbone's own queue made the base layer too old |
+| [bug-below-base-bursts](bug-below-base-bursts.md) | Late rig images in the harness scored correct frames as below base quality |
 | [bug-blackout-without-alarm](bug-blackout-without-alarm.md) | No alarm during a blackout |
 | [bug-blocked-port-slows-failover](bug-blocked-port-slows-failover.md) | A blocked port slowed a failover (T19-1) |
 | [bug-browser-clock-origin](bug-browser-clock-origin.md) | A browser showed nothing after its wall clock stepped back |

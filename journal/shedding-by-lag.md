@@ -15,7 +15,7 @@ Over a whole busy period, a quota and a stall look alike: the thread gets exactl
 also stalls a thread that has time to spare, and a quota does not. So on a quiet host the loss of idle time counts as lag at once, and on a crowded one only after 2 s times the stalled fraction.
 
 A stream counts toward the measured cost by the part of its full cost that it has: (5 Mbit/s + its rate) over (5 Mbit/s + its demand), and nothing without frames.
-That replaces the rule that shedding counts as 70%, and covers new streams and audiences that join off air.
+That replaces the rule that shedding counts as 70%, and covers new streams and audiences that join off air. Those give no measurement, so each counts as a stream of 15 Mbit/s.
 
 ## Steps
 
@@ -56,6 +56,10 @@ The last row matters on a quiet host: when one relay takes over 2,000 viewers, r
 Kernel receive timestamps would need no bound, but they use the wall clock, and a host that stops the whole machine delays them too.
 
 That relay then tried a second layer every 400 ms at 80% utilization, and fell behind each time. Leaving the base layer only under 55% took it from 170 and 157 switches to 113 and 109.
+Above 55% it still probes every 3 s: with small frames, full detail may fit where the base layer takes 60%.
+
+A load that grows with the square of the shed fraction was meant to stop moves between nearly full relays. With three stalled relays and 900 viewers it gave 85.6 and 77.1% good seconds
+against 84.6 and 78.9%, so it was not kept.
 
 ## Viewers that fail over on a stall
 

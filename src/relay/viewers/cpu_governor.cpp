@@ -31,16 +31,20 @@ constexpr Duration catch_up_tolerance = 1200ms;
 // sixth each time that it passes without one. An isolated overload thus ends quickly, while a CPU
 // quota, which is detectable only when exceeded, is probed slowly.
 constexpr Duration max_increase_interval = 500ms;
-// Any detail takes a second send for each frame, so the first layer needs more room than the
-// others.
+// Any detail takes a second send for each frame. Above this utilization, the first layer probably
+// does not fit, and returns only after a further delay.
 constexpr double max_base_only_utilization = 0.55;
+constexpr Duration base_only_probe_delay = 3s;
 constexpr double reduced_frame_fraction = 2.0 / 3;
 constexpr int forwarded_layers_per_viewer_layer = 5;
 
-// A thread's fixed work would make its first streams look expensive, and streams without frames
-// cost almost nothing. So the estimate starts from this many of a typical cost.
+// A thread's fixed work would make its first streams look expensive, so the estimate starts from
+// this many streams of about 5 Mbit/s.
 constexpr double prior_stream_count = 200;
 constexpr double prior_stream_work = 0.0007;
+// Streams without frames give no measurement. A refused viewer retries once the stage is live,
+// while an admitted one cannot be sent away, so each counts as about 15 Mbit/s.
+constexpr double off_air_stream_work = 0.0014;
 // A thread that is busy with fewer streams has other work, or lacks a CPU. It refuses viewers only
 // once it has shed all detail.
 constexpr double min_capacity = 100;
@@ -76,9 +80,10 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
     idle_sample_ = *previous_;
     longest_stall_ = frame_lag_ = answered_lag_ = 0us;
     mean_stall_fraction_ = std::lerp(mean_stall_fraction_, busy_fraction - usage.work, stall_gain);
-    const bool is_base_only = shed_layer_count_ == state.layer_count - 1;
-    if (utilization <= (is_base_only ? max_base_only_utilization : full_utilization) &&
-        now >= next_increase_time_)
+    const bool lacks_room =
+        shed_layer_count_ == state.layer_count - 1 && utilization > max_base_only_utilization;
+    if (utilization <= full_utilization &&
+        now >= next_increase_time_ + (lacks_room ? base_only_probe_delay : 0s))
       restore_layer(now);
   } else {
     // A host need not report a stall as such, so the whole sample counts as one.
@@ -155,8 +160,10 @@ double CpuGovernor::get_frame_fraction() const { return level_ < 1 ? reduced_fra
 
 std::size_t CpuGovernor::count_spare_streams(std::size_t stream_count) const {
   const auto [work, idle, served_count] = mean_usage_;
+  const bool is_off_air = recent_usage_.stream_count < static_cast<double>(stream_count) / 10;
+  const double prior_work = is_off_air ? off_air_stream_work : prior_stream_work;
   const double stream_work =
-      (work + prior_stream_count * prior_stream_work) / (served_count + prior_stream_count);
+      (work + prior_stream_count * prior_work) / (served_count + prior_stream_count);
   // A crowd would fill whatever one second without stalls offers.
   const double spare_work = target_utilization * std::min(work + idle, offered_fraction_) - work;
   const double capacity = served_count + spare_work / stream_work;

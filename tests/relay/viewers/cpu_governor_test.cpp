@@ -191,6 +191,16 @@ TEST_F(CpuGovernorTest, SkipsFramesOnlyWhileTheBaseLayerIsTooMuch) {
   EXPECT_EQ(governor.get_layer_limit(), 1);
 }
 
+TEST_F(CpuGovernorTest, ABusyBaseOnlyThreadProbesSeldomButDoesNotStayThere) {
+  run_for(1s, 30);
+  run_for(2s, 12);  // Two thirds of the time at the base layer.
+  EXPECT_EQ(governor.get_layer_limit(), 1);
+  Duration base_only_duration{};
+  for (; governor.get_layer_limit() == 1 && base_only_duration < 10s; base_only_duration += 10ms)
+    run_for(10ms, 12);
+  EXPECT_LT(base_only_duration, 4s);
+}
+
 TEST_F(CpuGovernorTest, AdmitsHellosGraduallyAfterALag) {
   EXPECT_EQ(count_admitted_hellos(1s), 1000);
   run_for(500ms, 30);
@@ -226,10 +236,10 @@ TEST_F(CpuGovernorTest, CrowdedHostAdmitsInProportionToTheTimeThatItOffers) {
 
 // A stream without media costs only its keepalives, here a fortieth of a live one.
 TEST_F(CpuGovernorTest, AnAudienceThatJoinsOffAirFitsOnceTheStageIsLive) {
-  constexpr double live_stream_utilization = 0.0008;
+  constexpr double live_stream_utilization = 0.0016;
   admit_crowd_for(5s, live_stream_utilization / 40, false);
   EXPECT_LT(live_stream_utilization * static_cast<double>(stream_count), overload_utilization);
-  EXPECT_GT(stream_count, 500U);
+  EXPECT_GT(stream_count, 300U);
 }
 
 TEST_F(CpuGovernorTest, SheddingMakesNoRoomAndOnePauseTakesLittle) {
