@@ -152,7 +152,7 @@ def print_costs(programs: Path, values: Values) -> None:
     workloads = RELAY_WORKLOADS | ENCODER_WORKLOADS
     with ThreadPoolExecutor() as pool:
         rates = dict(zip(workloads, pool.map(lambda workload: count_operations(programs, workload), workloads.values())))
-    costs = {name: values[name] for name in ("ticket_check", "seat_report_byte", "seat_scan_byte")}
+    costs = {name: values[name] for name in ("ticket_check", "seat_report_byte")}
     names = ("wakeup", "viewer_datagram_received", "node_datagram_received", "burst_sent", "datagram_sent")
     unknowns: list[Values] = [{name: 1} for name in names]
     unknowns.append({"server_flight": values["flight_share"], "handshake_completed": 1 - values["flight_share"]})

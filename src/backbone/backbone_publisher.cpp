@@ -67,13 +67,6 @@ void BackbonePublisher::set_source_state(const StageName& name, SourceState sour
   if (std::exchange(stage.source_state, source_state) != source_state) update_subscriptions(stage);
 }
 
-void BackbonePublisher::set_cluster_load(const StageName& name,
-                                         const std::optional<AdmissionLoad>& load) {
-  Stage& stage = stages_.at(name);
-  // A starting relay waits for the first value; later ones travel with the periodic answers.
-  if (!std::exchange(stage.cluster_load, load) && load) update_subscriptions(stage);
-}
-
 void BackbonePublisher::set_offers_all_layers(const StageName& name, bool offers_all_layers) {
   Stage& stage = stages_.at(name);
   if (std::exchange(stage.offers_all_layers, offers_all_layers) != offers_all_layers)
@@ -121,8 +114,6 @@ void BackbonePublisher::handle_message(TimePoint now, ConnectionId connection, B
     send_media(now, subscription);
   } else if (const auto request = parse_message<SubscribeRequest>(message)) {
     handle_request(now, subscription, *request);
-  } else if (const auto report = parse_message<RelayCountReport>(message)) {
-    handle_relay_count(now, subscription, *report);
   }
 }
 
@@ -180,15 +171,6 @@ bool BackbonePublisher::has_probe(const StageName& name) const {
   });
 }
 
-AdmissionLoad BackbonePublisher::sum_subscriber_load(const StageName& name) const {
-  AdmissionLoad load;
-  for (const Subscription* subscription : stages_.at(name).subscriptions) {
-    load = load + subscription->request.subtree_load;
-    load.relay_count += subscription->relay_count;
-  }
-  return load;
-}
-
 const StageStateVersion& BackbonePublisher::get_stage_state(const StageName& name) const {
   return stages_.at(name).state;
 }
@@ -242,16 +224,6 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   listener_.handle_subscription_change(now, request.stage);
 }
 
-void BackbonePublisher::handle_relay_count(TimePoint now, Subscription& subscription,
-                                           const RelayCountReport& report) {
-  subscription.relay_count = report.relay_count;
-  subscription.relay_count_expiry_time = now + RelayCountReport::lifetime;
-  const auto stage = stages_.find(subscription.request.stage);
-  if (stage == stages_.end() || !stage->second.cluster_load) return;
-  send_control_message(transport_, subscription.connection,
-                       RelayCountReport{stage->second.cluster_load->relay_count});
-}
-
 // Applies max_fallback_count_. Returns false if the subscription must be refused.
 bool BackbonePublisher::admit_fallback(TimePoint now, const Stage& stage,
                                        Subscription& subscription, bool was_served) const {
@@ -293,7 +265,6 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                          .is_overloaded = layer_limit_ < max_layer_count,
                          .source_state = stage.source_state,
                          .stage_state = stage.state,
-                         .cluster_load = stage.cluster_load,
                          .rig_contact = stage.rig_contact};
   send_control_message(transport_, subscription.connection, subscription.status);
 
@@ -340,7 +311,6 @@ void BackbonePublisher::close_expired_subscriptions(TimePoint now) {
   std::vector<ConnectionId> expired_connections;
   for (const auto& [name, stage] : stages_) {
     for (Subscription* subscription : stage.subscriptions) {
-      if (now >= subscription->relay_count_expiry_time) subscription->relay_count = 0;
       if (now - subscription->request_time > subscription_timeout) {
         expired_connections.push_back(subscription->connection);
       }

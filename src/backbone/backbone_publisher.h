@@ -44,7 +44,6 @@ class BackbonePublisher : public StateMachine {
   void set_missing_rigs(const StageName& name, const MissingRigReport& report);
   void set_rig_contact(const StageName& name, RigContact rig_contact);
   void set_source_state(const StageName& name, SourceState source_state);
-  void set_cluster_load(const StageName& name, const std::optional<AdmissionLoad>& load);
   // While true, a relay of the tree that subscribes to the base layer gets all layers up to its
   // layer_limit, so that it holds whole frames when it fails over to this node.
   void set_offers_all_layers(const StageName& name, bool offers_all_layers);
@@ -71,7 +70,6 @@ class BackbonePublisher : public StateMachine {
   bool has_subscriber(const StageName& name, Role role) const;
   // True if an accepted request of the stage has is_probe.
   bool has_probe(const StageName& name) const;
-  AdmissionLoad sum_subscriber_load(const StageName& name) const;
   const StageStateVersion& get_stage_state(const StageName& name) const;
   std::vector<DownstreamStatus> get_subscribers(const StageName& name) const;
 
@@ -80,8 +78,6 @@ class BackbonePublisher : public StateMachine {
     ConnectionId connection = 0;
     PeerInfo peer;
     SubscribeRequest request;
-    std::uint32_t relay_count = 0;  // From the last RelayCountReport.
-    TimePoint relay_count_expiry_time;
     TimePoint request_time;
     PublisherStatus status;
     // Better fallback subscribers have arrived. It is served, as in a drain, until it has moved.
@@ -105,7 +101,6 @@ class BackbonePublisher : public StateMachine {
     FrameStore store;
     StageStateVersion state;
     SourceState source_state = SourceState::Idle;
-    std::optional<AdmissionLoad> cluster_load;
     MissingRigReport missing_rigs;
     RigContact rig_contact = RigContact::Unneeded;
     bool offers_all_layers = false;
@@ -113,8 +108,6 @@ class BackbonePublisher : public StateMachine {
   };
 
   void handle_request(TimePoint now, Subscription& subscription, const SubscribeRequest& request);
-  void handle_relay_count(TimePoint now, Subscription& subscription,
-                          const RelayCountReport& report);
   bool admit_fallback(TimePoint now, const Stage& stage, Subscription& subscription,
                       bool was_served) const;
   bool has_fallback_capacity(const Stage& stage, const Subscription& subscription) const;

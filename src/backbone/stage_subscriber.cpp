@@ -122,8 +122,6 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
       encoder_offsets_.clear_bounds();
   } else if (const auto report = parse_message<MissingRigReport>(message)) {
     link->handle_missing_rigs(now, *report);
-  } else if (const auto count_report = parse_message<RelayCountReport>(message)) {
-    link->handle_relay_count(now, *count_report);
   } else if (const auto status = parse_message<PublisherStatus>(message)) {
     if (link->handle_status(now, *status)) next_update_time_ = now;
   }
@@ -161,11 +159,6 @@ TimePoint StageSubscriber::get_next_timeout() const {
       std::min({get_update_time(), merger_.get_next_timeout(), fetcher_.get_next_timeout()});
   for (const auto& link : links_) timeout = std::min(timeout, link->get_next_timeout());
   return timeout;
-}
-
-std::optional<AdmissionLoad> StageSubscriber::get_cluster_load(TimePoint now) const {
-  const UpstreamLink* link = selector_.get_active_link();
-  return link != nullptr ? link->get_cluster_load(now) : std::nullopt;
 }
 
 Duration StageSubscriber::get_provable_frame_age() const {
@@ -384,10 +377,6 @@ void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count
     request.level = index < needed_link_count ? get_usable_level() : SubscriptionLevel::None;
     // A standby encoder may send more than the level, up to layer_limit.
     if (request_.level == SubscriptionLevel::Base) request.layer_limit = 1;
-    // Each relay must count once in the sum of each encoder.
-    if (link.get() != active_link && !(link->is_encoder() && active_link->is_encoder())) {
-      request.subtree_load = {};
-    }
     if (link.get() != active_link && link.get() != selector_.get_trial_link()) {
       const bool is_unused = link->is_draining() || sheds_second_path;
       request.level =

@@ -38,7 +38,6 @@ class StageSubscriber : public StateMachine {
   void set_layer_limit(TimePoint now, int layer_limit);
   // A node with CPU for no more than the base layer drops its second path, and waits longer.
   void set_cpu_starved(TimePoint now, bool is_cpu_starved);
-  void set_subtree_load(const AdmissionLoad& load) { request_.subtree_load = load; }
 
   bool has_connection(ConnectionId connection) const { return find_link(connection) != nullptr; }
   bool handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer);
@@ -51,7 +50,6 @@ class StageSubscriber : public StateMachine {
   // frame that its publisher knew to be off air reaches a callback.
   const StageStateVersion& get_stage_state() const { return request_.stage_state; }
   SourceState get_source_state() const { return status_.source_state; }
-  std::optional<AdmissionLoad> get_cluster_load(TimePoint now) const;
   // As in CaptureClockResponse, by the active path, or by the one that would replace it.
   Duration get_provable_frame_age() const;
   SubscriberStatus get_status() const;

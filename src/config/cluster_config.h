@@ -54,6 +54,7 @@ struct RelayConfig {
   double egress_mbps = AdmissionOptions{}.egress_mbps;
   int max_viewer_count = 0;  // 0: in proportion to thread_count.
   double failover_reserve_fraction = AdmissionOptions{}.failover_reserve_fraction;
+  int lease_duration_s = static_cast<int>(AdmissionOptions{}.lease_duration / 1s);
   int max_sessions_per_ticket = static_cast<int>(AdmissionOptions{}.max_sessions_per_ticket);
   int thread_count = 1;
   std::optional<Address> web_listen;

@@ -59,6 +59,7 @@ void visit_relay_fields(ConfigFieldVisitor& visitor, RelayConfig& relay) {
   visitor.visit_number("egress_mbps", relay.egress_mbps, {1, 1e6});
   visitor.visit_integer("max_viewer_count", relay.max_viewer_count, {0, 1'000'000});
   visitor.visit_number("failover_reserve_fraction", relay.failover_reserve_fraction, {0, 0.9});
+  visitor.visit_integer("lease_duration_s", relay.lease_duration_s, {30, 43200});
   visitor.visit_integer("max_sessions_per_ticket", relay.max_sessions_per_ticket, {1, 1'000'000});
   visitor.visit_integer("thread_count", relay.thread_count, thread_count_range);
   visitor.visit_address("web_listen", relay.web_listen);

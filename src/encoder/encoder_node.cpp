@@ -250,7 +250,6 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
   publisher_.set_missing_rigs(name, missing_rigs);
   publisher_.set_rig_contact(name, rig_contact);
   publisher_.set_offers_all_layers(name, encodes_unrequested_layers());
-  publisher_.set_cluster_load(name, publisher_.sum_subscriber_load(name));
   publisher_.set_source_state(name, is_streaming ? SourceState::Streaming : SourceState::Idle);
 }
 

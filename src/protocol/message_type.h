@@ -35,7 +35,6 @@ enum class MessageType : std::uint8_t {
   CaptureClockResponse = 0x29,
   TimeServiceRequest = 0x2a,
   TimeServiceResponse = 0x2b,
-  RelayCountReport = 0x2f,
   ReverseOffer = 0x30,
   ReverseRequest = 0x31,
   ForwardedRequest = 0x32,
@@ -71,8 +70,7 @@ constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
          type != TimebaseResponse && type != LogRequest && type != LogPage && type != LogStatus &&
-         type != FrameRequest && type != RelayCountReport && type != TimeServiceRequest &&
-         type != TimeServiceResponse;
+         type != FrameRequest && type != TimeServiceRequest && type != TimeServiceResponse;
 }
 
 constexpr bool is_media_message(MessageType type) {

@@ -83,20 +83,6 @@ struct StageStateVersion {
   }
 };
 
-// The viewers of one or more relays, against their capacity outside the failover reserve.
-struct AdmissionLoad {
-  std::uint32_t spare_count = 0;
-  std::uint32_t excess_count = 0;  // Viewers in a reserve.
-  std::uint32_t relay_count = 0;   // Only a RelayCountReport transmits it.
-  bool operator==(const AdmissionLoad&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.spare_count, self.excess_count); }
-
-  AdmissionLoad operator+(const AdmissionLoad& other) const {
-    return {spare_count + other.spare_count, excess_count + other.excess_count,
-            relay_count + other.relay_count};
-  }
-};
-
 // None keeps a connection ready without media. Base is the base layer and audio.
 enum class SubscriptionLevel : std::uint8_t { None, Base, AllLayers };
 constexpr SubscriptionLevel get_max_value(SubscriptionLevel) {
@@ -117,15 +103,13 @@ struct SubscribeRequest {
   // failed nodes; a publisher serves a few of those for each region, lowest value first.
   std::uint32_t fallback_priority = 0;
   std::string region;
-  // Of the subscriber and the relays below it; zero if another relay is its first parent.
-  AdmissionLoad subtree_load;
   std::uint8_t layer_limit = UINT8_MAX;  // Lower while the subscriber cannot use every layer.
   // To an encoder: send nothing and do not start the stage, but report the RigContact.
   bool is_probe = false;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage, self.level, self.stage_state,
-                    self.is_only_source, self.fallback_priority, self.region, self.subtree_load,
-                    self.layer_limit, self.is_probe);
+                    self.is_only_source, self.fallback_priority, self.region, self.layer_limit,
+                    self.is_probe);
   }
 };
 
@@ -158,23 +142,12 @@ struct PublisherStatus {
   bool is_overloaded = false;  // The publisher is shedding layers for lack of CPU.
   SourceState source_state = SourceState::Disconnected;
   StageStateVersion stage_state;
-  std::optional<AdmissionLoad> cluster_load;  // The sum at the encoder.
   RigContact rig_contact = RigContact::Unneeded;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.request_sequence_number, self.is_accepted,
                     self.is_draining, self.is_overloaded, self.source_state, self.stage_state,
-                    self.cluster_load, self.rig_contact);
+                    self.rig_contact);
   }
-};
-
-// A subscriber adds the relay_count of its subtree_load to some requests, unless that is zero. The
-// publisher answers with the relay_count of its cluster_load.
-struct RelayCountReport {
-  static constexpr MessageType type = MessageType::RelayCountReport;
-  static constexpr Duration min_interval = 500ms;
-  static constexpr Duration lifetime = 3s;
-  std::uint32_t relay_count = 0;
-  static auto get_fields(auto& self) { return std::tie(self.relay_count); }
 };
 
 // An encoder adds this to its answer to each SubscribeRequest while it lacks some of the rigs.

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 
+#include "core/time.h"
+
 namespace voxcast {
 
 // Also the defaults of the configuration file.
@@ -12,6 +14,8 @@ struct AdmissionOptions {
   // half of the relays.
   double failover_reserve_fraction = 0.5;
   std::size_t max_sessions_per_ticket = 1;  // The least Ticket::seat_count.
+  // How long a relay keeps the slot of a viewer that no relay has heard.
+  Duration lease_duration = 10min;
 };
 
 }  // namespace voxcast

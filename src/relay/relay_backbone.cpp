@@ -8,9 +8,6 @@ constexpr Duration downgrade_delay = 2s;
 // Keeps most layers through a short loss of detail, such as an encoder's failover.
 constexpr Duration layer_decrease_interval = 250ms;
 constexpr Duration load_update_interval = 50ms;
-// A relay that is cut off stays in the sum until its RelayCountReport has expired, and that change
-// has passed up and down the tree.
-constexpr Duration max_sum_lag = 10s;
 
 void add_audience(AudienceStatus& total, const AudienceStatus& part) {
   total.viewer_count += part.viewer_count;
@@ -45,18 +42,16 @@ RelayBackbone::RelayBackbone(Transport& transport, AdmissionBudget& budget,
                              const RelayOptions& options, UpdateCallback broadcast_update)
     : transport_(transport),
       budget_(budget),
-      reserve_tracker_(options.timebase.persisted_time != ClusterTime{}),
       name_(options.name),
       broadcast_update_(std::move(broadcast_update)),
       timebase_(transport, options.name, options.timebase),
       publisher_(transport, *this, max_child_count),
-      seats_(transport, options.name,
-             [this](TimePoint now, const std::vector<Eviction>& evictions) {
-               budget_.remove_expired_sessions(evictions);
-               broadcast_update_(now, ShardEvictions{evictions});
+      seats_(transport, options.name, budget, options.timebase.persisted_time != ClusterTime{},
+             [this](TimePoint now, std::vector<SeatVerdict> evictions) {
+               broadcast_update_(now, ShardEvictions{std::move(evictions)});
              }),
       log_(options.log) {
-  budget_.set_withheld_count(budget_.get_load().spare_count);
+  budget_.set_open_to_new_viewers(false);
 }
 
 void RelayBackbone::set_membership(TimePoint now, const Membership& membership) {
@@ -65,7 +60,7 @@ void RelayBackbone::set_membership(TimePoint now, const Membership& membership) 
   membership_ = std::make_shared<const Membership>(membership);
   if (have_nodes_changed) {
     timebase_.set_membership(now, membership);
-    seats_.set_membership(membership);
+    seats_.set_membership(now, membership);
   }
   budget_.set_stages(membership.stages);
   publisher_.set_stages(membership.stages);
@@ -84,7 +79,6 @@ void RelayBackbone::set_membership(TimePoint now, const Membership& membership) 
 void RelayBackbone::handle_report(TimePoint now, const ShardReport& report) {
   reports_[report.shard_index] = report;
   level_update_time_ = now;
-  seats_.report_seats(now, report.seats);
   for (const auto& [name, batch] : report.forwarded_commands) {
     if (log_ != nullptr) std::ignore = log_->merge_batch(batch);
   }
@@ -112,7 +106,7 @@ bool RelayBackbone::is_drained() const {
 
 RelayStatus RelayBackbone::get_status() const {
   RelayStatus status{.is_synchronized = timebase_.is_synchronized(),
-                     .has_started = reserve_tracker_.has_started(),
+                     .has_started = has_started_,
                      .is_draining = is_draining_,
                      .admission = budget_.get_status()};
   std::size_t spare_stream_count = 0;
@@ -138,7 +132,7 @@ RelayStatus RelayBackbone::get_status() const {
 }
 
 void RelayBackbone::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
-  if (seats_.handle_connected(connection, peer)) return;
+  if (seats_.handle_connected(now, connection, peer)) return;
   if (timebase_.handle_connected(now, connection, peer)) return;
   for (auto& [name, stage] : stages_) stage.subscriber->handle_connected(now, connection, peer);
   publisher_.handle_connected(connection, peer);
@@ -169,7 +163,7 @@ void RelayBackbone::handle_timeout(TimePoint now) {
   seats_.handle_timeout(now);
   if (now >= load_update_time_) {
     load_update_time_ = now + load_update_interval;
-    propagate_load(now);
+    update_admission(now);
     check_revocations(now);
   }
   if (now >= level_update_time_) {
@@ -299,40 +293,11 @@ void RelayBackbone::propagate_state(TimePoint now) {
   broadcast_update_(now, sent_configuration_);
 }
 
-// Passes admission loads up each stage's tree, and their sum down it.
-void RelayBackbone::propagate_load(TimePoint now) {
-  if (!timebase_.is_synchronized()) return;
-  const AdmissionLoad own_load = budget_.get_load();
-  // A relay may withhold for more viewers than it has room for, if they came from other relays.
-  const AdmissionLoad summed_load = budget_.get_load(is_sum_incomplete_);
-  std::optional<AdmissionLoad> cluster_load;
-  for (auto& [name, stage] : stages_) {
-    stage.subscriber->set_subtree_load(summed_load + publisher_.sum_subscriber_load(name));
-    publisher_.set_cluster_load(name, stage.subscriber->get_cluster_load(now));
-    // The sum of a stage without viewers lags by seconds, and may lack a failover.
-    const std::optional<AdmissionLoad> load = stage.subscriber->get_cluster_load(now);
-    if (!cluster_load || (load && load->excess_count > cluster_load->excess_count))
-      cluster_load = load;
-  }
-  budget_.set_cluster_full(cluster_load && cluster_load->spare_count <= cluster_load->excess_count);
-  // The sum on one side of a partition omits the viewers that have moved to the other.
-  is_sum_incomplete_ =
-      !cluster_load || cluster_load->relay_count <
-                           std::ranges::count(membership_->nodes, Role::Relay, &NodeRecord::role);
-  if (is_sum_incomplete_) {
-    incomplete_sum_time_ = now;
-  } else if (now - max_sum_lag > incomplete_sum_time_) {
-    budget_.remove_moved_sessions(now - max_sum_lag);
-  }
-  const std::size_t moved_count =
-      own_load.spare_count - std::min(own_load.spare_count, summed_load.spare_count);
-  // A viewer that returns after its session expired is in the reserve, so the two counts overlap.
-  const std::size_t withheld_count = std::max(
-      moved_count + reserve_tracker_.compute_withheld_count(now, summed_load, cluster_load),
-      budget_.count_withheld_for_expired_sessions(now));
+void RelayBackbone::update_admission(TimePoint now) {
+  has_started_ |= timebase_.is_synchronized() && seats_.knows_leases(now);
   const bool is_base_only = std::ranges::any_of(
       reports_, [](const auto& entry) { return entry.second.load.is_base_only(); });
-  budget_.set_withheld_count(is_base_only ? own_load.spare_count : withheld_count);
+  budget_.set_open_to_new_viewers(has_started_ && !is_base_only);
 }
 
 AudienceStatus RelayBackbone::sum_audience(StageId stage_id) const {

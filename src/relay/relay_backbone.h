@@ -7,7 +7,6 @@
 #include "backbone/stage_subscriber.h"
 #include "control/log/log_replica.h"
 #include "relay/relay_options.h"
-#include "relay/reserve_tracker.h"
 #include "relay/seats/seat_exchange.h"
 #include "relay/shard_messages.h"
 #include "relay/viewers/admission_budget.h"
@@ -70,12 +69,11 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   void update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count,
                           bool forwards_detail) const;
   void propagate_state(TimePoint now);
-  void propagate_load(TimePoint now);
+  void update_admission(TimePoint now);
   AudienceStatus sum_audience(StageId stage_id) const;
 
   Transport& transport_;
   AdmissionBudget& budget_;
-  ReserveTracker reserve_tracker_;
   NodeName name_;
   UpdateCallback broadcast_update_;
   Timebase timebase_;
@@ -93,8 +91,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   ShardConfiguration sent_configuration_;
   std::map<std::size_t, ShardReport> reports_;
   TimePoint level_update_time_ = no_timeout;
-  bool is_sum_incomplete_ = true;
-  TimePoint incomplete_sum_time_ = TimePoint::min();  // When the sum last omitted a relay.
+  bool has_started_ = false;
   TimePoint load_update_time_ = no_timeout;
 };
 

@@ -5,7 +5,7 @@ namespace voxcast {
 RelayNode::RelayNode(Transport& transport, const AccessVerifier& verifier,
                      const RelayOptions& options, RelayBackbone::UpdateCallback forward_update,
                      Transport* backbone_transport)
-    : budget_(options.admission),
+    : budget_(options.admission, options.name),
       backbone_(backbone_transport ? *backbone_transport : transport, budget_, options,
                 [this, forward_update = std::move(forward_update)](TimePoint now,
                                                                    const ShardUpdate& update) {

@@ -60,7 +60,7 @@ struct ShardAudio {
 
 // A shard also checks the access of all its sessions.
 struct ShardEvictions {
-  std::vector<Eviction> evictions;
+  std::vector<SeatVerdict> evictions;
 };
 
 // Every shard must get every update, in order.
@@ -71,7 +71,6 @@ struct ShardReport {
   std::size_t shard_index = 0;
   std::map<StageId, AudienceStatus> audiences;
   SessionCounters sessions;
-  std::vector<Seat> seats;  // Empty except once per SeatReport::interval.
   // From the StageProofs that arrived since the last report. Their signatures are unverified.
   std::map<StageName, CommandBatch> forwarded_commands;
   std::vector<std::pair<StageId, ViewerTiming>> viewer_timings;  // Since the last report.

@@ -61,6 +61,7 @@ struct ResumeGrant {
   Duration ticket_expiry_unix_time{};  // The claim exp. Zero in a token of 0.2.0.
   // The low half of each ShowBoundary::show_id of its stages at admission_time, unless that is 0.
   std::vector<std::uint32_t> show_ids{};
+  NodeName home_relay{};  // It held the viewer's slot when the token was issued.
   bool operator==(const ResumeGrant&) const = default;
 };
 

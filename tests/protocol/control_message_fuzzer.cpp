@@ -46,8 +46,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                     DirectoryRequest, RelayList, StageList, PlaybackReport, AccessDenial,
                     StageProofRequest, StageProof, SeatReport, SeatResponse, SignedStageState,
                     TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus,
-                    MissingRigReport, RelayCountReport, CaptureClockRequest, CaptureClockResponse,
-                    TimeServiceRequest, TimeServiceResponse>({data, size});
+                    MissingRigReport, CaptureClockRequest, CaptureClockResponse, TimeServiceRequest,
+                    TimeServiceResponse>({data, size});
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
                     ForwardedResponse, OutboundNodeList, AddressedRequest, SignedPayload>(
       {data, size});

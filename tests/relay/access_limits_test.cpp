@@ -74,7 +74,7 @@ TEST_F(AccessLimitsTest, ARelaysKeyCannotEndTheSessionOfAnotherRelaysViewer) {
   ASSERT_TRUE(is_playing(viewer));
   // No viewer has presented the ticket to this relay.
   connect_peer("relay-0", Role::Relay)
-      .send_message(SeatReport{{{.id = {ticket, 7},
+      .send_message(SeatReport{{{.key = {ticket, 7},
                                  .claim_time = get_cluster_time(),
                                  .receive_time = get_cluster_time() + 1s}}});
   network.run_for(3s);

@@ -64,11 +64,6 @@ void UpstreamLink::maintain_subscription(TimePoint now, SubscribeRequest request
   if (!receiver_ || (!has_changed && now < get_request_time())) return;
   ++request_.sequence_number;
   send_control_message(transport_, connection_, request_);
-  if (request_.subtree_load.relay_count > 0 && now >= next_relay_count_time_) {
-    send_control_message(transport_, connection_,
-                         RelayCountReport{request_.subtree_load.relay_count});
-    next_relay_count_time_ = now + RelayCountReport::min_interval;
-  }
   request_time_ = now;
   capture_clock_.record_request(now, request_.sequence_number);
   if (!first_unanswered_request_) first_unanswered_request_ = {request_.sequence_number, now};
@@ -147,17 +142,6 @@ void UpstreamLink::handle_missing_rigs(TimePoint now, const MissingRigReport& re
   constexpr Duration report_lifetime = 2500ms;  // Requests repeat at least once a second.
   missing_rigs_ = report;
   missing_rig_expiry_time_ = now + report_lifetime;
-}
-
-void UpstreamLink::handle_relay_count(TimePoint now, const RelayCountReport& report) {
-  cluster_relay_count_ = report.relay_count;
-  relay_count_expiry_time_ = now + RelayCountReport::lifetime;
-}
-
-std::optional<AdmissionLoad> UpstreamLink::get_cluster_load(TimePoint now) const {
-  std::optional<AdmissionLoad> load = status_ ? status_->cluster_load : std::nullopt;
-  if (load && now < relay_count_expiry_time_) load->relay_count = cluster_relay_count_;
-  return load;
 }
 
 bool UpstreamLink::handle_status(TimePoint now, const PublisherStatus& status) {

@@ -94,8 +94,6 @@ class UpstreamLink {
   bool is_source_streaming() const {
     return status_ && status_->source_state == SourceState::Streaming;
   }
-  std::optional<AdmissionLoad> get_cluster_load(TimePoint now) const;
-  void handle_relay_count(TimePoint now, const RelayCountReport& report);
   void handle_missing_rigs(TimePoint now, const MissingRigReport& report);
   MissingRigReport get_missing_rigs(TimePoint now) const {
     return now < missing_rig_expiry_time_ ? missing_rigs_ : MissingRigReport{};
@@ -130,9 +128,6 @@ class UpstreamLink {
   TimePoint request_time_;
   std::optional<SentRequest> first_unanswered_request_;
   std::optional<PublisherStatus> status_;
-  std::uint32_t cluster_relay_count_ = 0;
-  TimePoint relay_count_expiry_time_ = TimePoint::min();
-  TimePoint next_relay_count_time_ = TimePoint::min();
   MissingRigReport missing_rigs_;
   TimePoint missing_rig_expiry_time_ = TimePoint::min();
   TimePoint pending_expiry_time_;

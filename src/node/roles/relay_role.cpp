@@ -69,7 +69,8 @@ RelayOptions make_relay_options(RoleHost& host) {
                         .max_viewer_count = node.relay.get_max_viewer_count(),
                         .failover_reserve_fraction = node.relay.failover_reserve_fraction,
                         .max_sessions_per_ticket =
-                            static_cast<std::size_t>(node.relay.max_sessions_per_ticket)},
+                            static_cast<std::size_t>(node.relay.max_sessions_per_ticket),
+                        .lease_duration = node.relay.lease_duration_s * 1s},
           .timebase = host.get_timebase_options(),
           .seed = generate_run_seed(),
           .log = &host.get_log_replica()};

@@ -4,7 +4,6 @@
 #include <map>
 #include <utility>
 
-#include "cluster/topology.h"
 #include "protocol/seat_messages.h"
 
 namespace voxcast {
@@ -18,13 +17,15 @@ constexpr std::size_t search_growth_factor = 4;
 
 }  // namespace
 
-void RegistrarLinks::set_membership(const Membership& membership) {
+void RegistrarLinks::set_relays(std::span<const NodeRecord* const> relays,
+                                std::size_t first_index) {
   std::map<NodeName, Link> previous;
   for (Link& link : std::exchange(links_, {})) {
     if (link.connection != 0 || link.health != Health::Unknown)
       previous[link.name] = std::move(link);
   }
-  for (const NodeRecord* relay : rank_nodes(membership, Role::Relay, rank_key)) {
+  for (std::size_t offset = 0; offset < relays.size(); ++offset) {
+    const NodeRecord* relay = relays[(first_index + offset) % relays.size()];
     const auto match = previous.find(relay->name);
     const bool is_known = match != previous.end() && match->second.address == relay->address;
     links_.push_back(is_known ? std::move(previous.extract(match).mapped())
@@ -33,11 +34,17 @@ void RegistrarLinks::set_membership(const Membership& membership) {
   for (auto& [name, link] : previous) close_link(link, Health::Unknown);
 }
 
+void RegistrarLinks::close_connections() {
+  for (Link& link : links_) close_link(link, Health::Unknown);
+  includes_own_relay_ = false;
+}
+
 std::vector<ConnectionId> RegistrarLinks::select_connections(TimePoint now) {
   std::vector<ConnectionId> connections;
   std::size_t selected_count = 0;
   std::size_t failed_count = 0;
   bool has_registrar = false;
+  includes_own_relay_ = false;
   for (Link& link : links_) {
     if (selected_count >=
         registrar_count + (has_registrar ? 0 : search_growth_factor * failed_count)) {
@@ -46,6 +53,7 @@ std::vector<ConnectionId> RegistrarLinks::select_connections(TimePoint now) {
     }
     if (link.name == own_name_) {
       link.health = Health::Answering;
+      includes_own_relay_ = true;
     } else {
       if (now >= link.failure_time) close_link(link, Health::Failed);
       if (link.connection == 0) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "cluster/membership.h"
 #include "transport/transport.h"
 
@@ -15,7 +17,11 @@ class RegistrarLinks {
   RegistrarLinks(Transport& transport, NodeName own_name)
       : transport_(transport), own_name_(std::move(own_name)) {}
 
-  void set_membership(const Membership& membership);
+  // relays are ranked by rank_key. The search starts at first_index, and wraps around.
+  void set_relays(std::span<const NodeRecord* const> relays, std::size_t first_index);
+  void close_connections();
+  // As of the last selection.
+  bool includes_own_relay() const { return includes_own_relay_; }
   // Replaces failed registrars. Returns the connections on which to send a report now.
   std::vector<ConnectionId> select_connections(TimePoint now);
 
@@ -42,6 +48,7 @@ class RegistrarLinks {
   Transport& transport_;
   NodeName own_name_;
   std::vector<Link> links_;  // To every relay, in rank order.
+  bool includes_own_relay_ = false;
 };
 
 }  // namespace voxcast

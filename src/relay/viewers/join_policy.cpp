@@ -139,7 +139,12 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
                                .base_layer_cap_mbps = stage->base_layer_cap_mbps,
                                .replaced_id = access.reservation_id,
                                .seat_count = ticket.seat_count,
-                               .resumes_stage = resumes_stage});
+                               .resumes_stage = resumes_stage,
+                               .is_trial = request.is_trial,
+                               .claim_time = access.was_admitted ? grant.claim_time : cluster_now,
+                               .home_relay = grant.home_relay,
+                               .now = now,
+                               .cluster_now = cluster_now});
   if (is_refusal(decision.result)) return {decision.result};
   access.reservation_id = decision.reservation_id;
   for (auto& [stage_id, end_time] : access.stage_end_times) end_time = std::min(end_time, now);
@@ -147,6 +152,7 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
   if (decision.result == JoinResult::Admitted && !access.was_admitted) {
     access.was_admitted = true;
     grant.admission_time = grant.claim_time = cluster_now;
+    grant.home_relay = budget_.get_home({ticket.id, grant.viewer_id});
     grant.show_ids = list_show_ids(configuration, ticket);
   }
   return {decision.result, stage->id};
@@ -165,7 +171,9 @@ std::optional<JoinResult> JoinPolicy::find_denial_cause(TimePoint now,
 }
 
 std::string JoinPolicy::issue_resume_token(const ViewerAccess& access) const {
-  return verifier_.issue_resume_token(*access.grant);
+  ResumeGrant grant = *access.grant;
+  grant.home_relay = budget_.get_home({grant.ticket.id, grant.viewer_id});
+  return verifier_.issue_resume_token(grant);
 }
 
 Duration JoinPolicy::draw_retry_delay(TimePoint now, const ShardConfiguration& configuration) {
@@ -221,6 +229,7 @@ void JoinPolicy::verify_credentials(ClusterTime cluster_now, const JoinRequest& 
     if (expired && expired->ticket.id == access.grant->ticket.id &&
         expired->viewer_id == request.viewer_id) {
       access.grant->claim_time = expired->claim_time;
+      access.grant->home_relay = expired->home_relay;
       access.was_admitted = true;
     }
   } else {

@@ -96,16 +96,6 @@ SessionStatus ViewerSession::make_status(std::uint64_t directory_version) {
   return status;
 }
 
-Seat ViewerSession::make_seat(TimePoint now, ClusterTime cluster_now,
-                              const AdmissionBudget& budget) const {
-  const ResumeGrant& grant = *access.grant;
-  return {.id = {grant.ticket.id, grant.viewer_id, access.reservation_id},
-          .seat_count = budget.get_seat_limit(grant.ticket.seat_count),
-          .claim_time = grant.claim_time,
-          .receive_time = cluster_now - (now - receive_time),
-          .media_start_time = media_start_time};
-}
-
 void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_egress_limited) const {
   if (!sender) {
     ++audience.standby_count;

@@ -24,8 +24,6 @@ struct ViewerSession {
   // Updates sender_status and path_loss. Requires a sender.
   StreamSample sample_stream();
   SessionStatus make_status(std::uint64_t directory_version);
-  // Requires a sender.
-  Seat make_seat(TimePoint now, ClusterTime cluster_now, const AdmissionBudget& budget) const;
   void add_to_audience(AudienceStatus& audience, bool is_egress_limited) const;
 
   ConnectionId connection = 0;

@@ -93,9 +93,7 @@ void ViewerShard::handle_message(TimePoint now, ConnectionId connection, ByteSpa
 }
 
 void ViewerShard::handle_closed(TimePoint now, ConnectionId connection, const Error&) {
-  if (const auto entry = sessions_.find(connection); entry != sessions_.end())
-    record_departure(now, entry->second);
-  erase_session(connection);
+  erase_session(now, connection, SessionEnd::Closed);
 }
 
 void ViewerShard::handle_timeout(TimePoint now) {
@@ -127,9 +125,8 @@ void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& c
     if (stage != nullptr || session.stage_id == 0) continue;
     session.removed_stage =
         std::ranges::find(previous.stages, session.stage_id, &ShardStage::id)->name;
-    stop_stream(session);
+    release_session(now, session, SessionEnd::Closed);
     session.stage_id = 0;
-    budget_.release_session(std::exchange(session.access.reservation_id, 0));
   }
   for (const ShardStage& stage : previous.stages) {
     if (find_stage_configuration(stage.id) != nullptr) continue;
@@ -182,8 +179,6 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   if (session.refusal) {
     result = *session.refusal;
   } else if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
-    // That includes a trial, which has released what any relay withheld for its viewer.
-    if (request.is_standby) withhold_for_moved_viewer(now, session);
     const JoinDecision decision = join_policy_.decide_join(
         now, configuration_, request, session.access, overload_.count_spare_streams() > 0);
     result = decision.result;
@@ -194,6 +189,8 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
     if (is_refusal(result) && result != JoinResult::Unavailable) session.refusal = result;
     if (!is_refusal(result)) attach_session(now, session, request, decision.stage_id);
   } else if (session.sender && !request.is_trial && std::exchange(session.is_trial, false)) {
+    budget_.confirm_trial(session.access.reservation_id,
+                          configuration_.clock->get_cluster_time(now));
     overload_.apply_limits(session);
   }
   const JoinResponse response = make_response(now, session, request, result);
@@ -264,11 +261,10 @@ void ViewerShard::stop_stream(ViewerSession& session) {
   session.sender_status = {};
 }
 
-void ViewerShard::erase_session(ConnectionId connection) {
+void ViewerShard::erase_session(TimePoint now, ConnectionId connection, SessionEnd end) {
   const auto entry = sessions_.find(connection);
   if (entry == sessions_.end()) return;
-  fan_out_.stop_stream(connection);
-  budget_.release_session(entry->second.access.reservation_id);
+  release_session(now, entry->second, end);
   sessions_.erase(entry);
 }
 
@@ -319,25 +315,23 @@ void ViewerShard::send_directory(const ViewerSession& session, const RelayList& 
 
 void ViewerShard::run_maintenance(TimePoint now) {
   const std::set<ReservationId> superseded_ids = budget_.get_superseded_ids();
-  std::set<ConnectionId> expired_connections;
+  std::map<ConnectionId, SessionEnd> expired_connections;
   for (const auto& [connection, session] : sessions_) {
     const bool has_expired = session.has_expired(now);
-    if (has_expired && session.sender && !session.is_orphaned) {
-      budget_.add_expired_session(
-          now, session.make_seat(now, configuration_.clock->get_cluster_time(now), budget_));
-    }
     // Only a new request can start a stream, and a viewer sends one when it reconnects.
     const bool has_stage_returned =
         !session.removed_stage.empty() &&
         std::ranges::count(configuration_.stages, session.removed_stage, &ShardStage::name) > 0;
     if (has_expired || has_stage_returned ||
         superseded_ids.contains(session.access.reservation_id)) {
-      expired_connections.insert(connection);
+      // The device of an orphaned session has another viewer by now.
+      expired_connections[connection] =
+          has_expired && !session.is_orphaned ? SessionEnd::Silent : SessionEnd::Closed;
     }
   }
-  for (const ConnectionId connection : expired_connections) {
+  for (const auto [connection, end] : expired_connections) {
     transport_.close_connection(connection);
-    erase_session(connection);
+    erase_session(now, connection, end);
   }
   for (ViewerSession* session : update_orphaned_sessions(now, sessions_)) {
     session->apply_stage_state(find_stage_configuration(session->stage_id),
@@ -348,7 +342,7 @@ void ViewerShard::run_maintenance(TimePoint now) {
   if (now >= seat_report_time_) {
     seat_report_time_ = now + SeatReport::interval;
     check_access(now);
-    collect_seats(now);
+    update_seats(now);
   }
   send_report(now);
   maintenance_time_ = now + maintenance_interval;
@@ -378,7 +372,6 @@ void ViewerShard::send_report(TimePoint now) {
       session.add_to_audience(report_.audiences.at(session.stage_id), is_egress_limited);
   }
   send_report_(now, report_);
-  report_.seats.clear();
   report_.forwarded_commands.clear();
   report_.viewer_timings.clear();
 }

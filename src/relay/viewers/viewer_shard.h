@@ -46,7 +46,7 @@ class ViewerShard : public ConnectionHandler {
   void attach_session(TimePoint now, ViewerSession& session, const JoinRequest& request,
                       StageId stage_id);
   void stop_stream(ViewerSession& session);
-  void erase_session(ConnectionId connection);
+  void erase_session(TimePoint now, ConnectionId connection, SessionEnd end);
   const ShardStage* find_stage_configuration(StageId stage_id) const;
   void update_capture_offset(TimePoint now, StageId stage_id, Duration max_offset);
   Duration compute_clock_error(TimePoint now, StageId stage_id) const;
@@ -59,11 +59,11 @@ class ViewerShard : public ConnectionHandler {
   // These five are in viewer_shard_access.cpp.
   void handle_proof_message(TimePoint now, const ViewerSession& session, ByteSpan message);
   void check_access(TimePoint now);
-  void collect_seats(TimePoint now);
-  void withhold_for_moved_viewer(TimePoint now, const ViewerSession& session);
-  void record_departure(TimePoint now, const ViewerSession& session);
-  void evict_sessions(TimePoint now, const std::vector<Eviction>& evictions);
-  void deny_session(ViewerSession& session, JoinResult cause);
+  void update_seats(TimePoint now);
+  void record_activity(TimePoint now, const ViewerSession& session);
+  void release_session(TimePoint now, ViewerSession& session, SessionEnd end);
+  void evict_sessions(TimePoint now, const std::vector<SeatVerdict>& evictions);
+  void deny_session(TimePoint now, ViewerSession& session, JoinResult cause);
 
   void run_maintenance(TimePoint now);
   void update_cpu_limits(TimePoint now);

@@ -57,7 +57,7 @@ TEST(SlowNodeCpu, ARelaySendsOnlyWhatItsCoresAllow) {
 TEST(NodeCpu, RelaysPayForSeatsAndMembershipChanges) {
   const SmallSimulation simulation(R"(scale.test.relay_core_count = 1
     events = [{at_s = 4, duration_s = 1, kind = 'stage_hold'}])");
-  for (const char* name : {"seat_report_byte", "seat_scan_byte", "membership_change"})
+  for (const char* name : {"seat_report_byte", "membership_change"})
     EXPECT_GT(simulation.record.diagnostics.at(std::string("relay_rate_") + name), 0) << name;
 }
 

@@ -98,7 +98,7 @@ TEST_F(SeatExchangeTest, IgnoresReportsOfOtherRoles) {
   TestViewer& viewer = join_viewer("relay-0", {.ticket = ticket});
   for (const Role role : {Role::Viewer, Role::Rig, Role::Relay}) {
     connect_peer("relay-0", role)
-        .send_message(SeatReport{{{.id = {ticket, 7},
+        .send_message(SeatReport{{{.key = {ticket, 7},
                                    .claim_time = get_cluster_time(),
                                    .receive_time = get_cluster_time() + 1s}}});
     network.run_for(3s);
@@ -124,19 +124,33 @@ TEST_F(SeatExchangeTest, EmptyRelayWithholdsNothingForViewersThatPlayElsewhere) 
   EXPECT_EQ(relays["relay-0"]->get_status().admission.spare_viewer_count, 4U);
 }
 
-// A relay that only reports a fixed list of seats.
+// A relay that has only seats.
 class ReportingRelay : public ConnectionHandler {
  public:
   explicit ReportingRelay(VirtualNetwork::Host& host)
-      : exchange(host, host.record.name, [this](TimePoint, const std::vector<Eviction>& evictions) {
-          for (const Eviction& eviction : evictions)
-            std::erase_if(seats, [&](const Seat& seat) { return seat.id == eviction.id; });
-        }) {
+      : budget({}, host.record.name),
+        exchange(host, host.record.name, budget, false,
+                 [this](TimePoint now, const std::vector<SeatVerdict>& evictions) {
+                   for (const SeatVerdict& eviction : evictions) {
+                     budget.release_session(now, eviction.seat.reservation_id, SessionEnd::Closed);
+                     ticket_ids.erase(eviction.seat.reservation_id);
+                   }
+                 }) {
     host.set_handler(this);
   }
 
-  void handle_connected(TimePoint, ConnectionId connection, const PeerInfo& peer) override {
-    exchange.handle_connected(connection, peer);
+  void add_seat(TimePoint now, const std::string& ticket_id, std::uint64_t viewer_id) {
+    const ClusterTime time = start_time + now.time_since_epoch();
+    const AdmissionRequest request{.ticket_id = ticket_id,
+                                   .viewer_id = viewer_id,
+                                   .claim_time = time,
+                                   .now = now,
+                                   .cluster_now = time};
+    ticket_ids[budget.reserve_session(request).reservation_id] = ticket_id;
+  }
+
+  void handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) override {
+    exchange.handle_connected(now, connection, peer);
   }
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message) override {
     exchange.handle_message(now, connection, message);
@@ -146,54 +160,65 @@ class ReportingRelay : public ConnectionHandler {
   }
   void handle_timeout(TimePoint now) override {
     exchange.handle_timeout(now);
-    if (now < report_time) return;
-    report_time = now + SeatReport::interval;
-    for (Seat& seat : seats) seat.receive_time = start_time + now.time_since_epoch();
-    exchange.report_seats(now, seats);
+    if (now < activity_time) return;
+    activity_time = now + SeatReport::interval;
+    for (const auto& [id, ticket_id] : ticket_ids)
+      budget.record_activity(id, start_time + now.time_since_epoch(), start_time);
   }
   TimePoint get_next_timeout() const override {
-    return std::min(report_time, exchange.get_next_timeout());
+    return std::min(activity_time, exchange.get_next_timeout());
   }
 
   static constexpr ClusterTime start_time{500'000h};
+  AdmissionBudget budget;
   SeatExchange exchange;
-  std::vector<Seat> seats;
-  TimePoint report_time;
+  std::map<ReservationId, std::string> ticket_ids;
+  TimePoint activity_time;
 };
 
-TEST_F(SeatExchangeTest, SlowServes20000ViewersOn200Relays) {
+// The parameters are the counts of relays, of each one's viewers, and of shards.
+class LargeClusterTest : public AccessFixture,
+                         public testing::WithParamInterface<std::array<std::size_t, 3>> {};
+
+TEST_P(LargeClusterTest, SlowLimitsSeatsWithLittleTraffic) {
+  const auto [relay_count, viewer_count, shard_count] = GetParam();
   std::map<NodeName, ReportingRelay> reporters;
-  for (int index = 0; index < 200; ++index) add_node("relay-" + std::to_string(index), Role::Relay);
-  const auto shared_membership = std::make_shared<const Membership>(membership);
+  for (std::size_t index = 0; index < relay_count; ++index)
+    add_node("relay-" + std::to_string(index), Role::Relay);
   Random random(1);
   const auto add_seat = [&](ReportingRelay& relay, const std::string& ticket_id) {
-    relay.seats.push_back({.id = {ticket_id, random.draw_bits()},
-                           .claim_time = ReportingRelay::start_time + network.get_time(),
-                           .media_start_time = ReportingRelay::start_time});
+    relay.add_seat(TimePoint(network.get_time()), ticket_id, random.draw_bits());
   };
   for (const NodeRecord& node : membership.nodes) {
     ReportingRelay& relay =
         reporters.try_emplace(node.name, network.get_host(node.name)).first->second;
-    relay.exchange.set_membership(*shared_membership);
-    relay.report_time = TimePoint(from_seconds(random.draw_uniform()));
-    while (relay.seats.size() < 100) add_seat(relay, "seat-" + std::to_string(random.draw_bits()));
+    relay.exchange.set_membership(TimePoint(network.get_time()), membership);
+    relay.activity_time = TimePoint(from_seconds(random.draw_uniform()));
+    while (relay.ticket_ids.size() < viewer_count)
+      add_seat(relay, "seat-" + std::to_string(random.draw_bits()));
   }
   network.run_for(4s);
-  ReportingRelay& first = reporters.at(get_registrar_name(198));
-  ReportingRelay& second = reporters.at(get_registrar_name(199));
-  const VirtualNetwork::Host& host = network.get_host(get_registrar_name(199));
-  EXPECT_EQ(host.get_connection_count(), RegistrarLinks::registrar_count);
+  const std::array names = {get_registrar_name(relay_count - 2),
+                            get_registrar_name(relay_count - 1)};
+  ReportingRelay &first = reporters.at(names[0]), &second = reporters.at(names[1]);
+  const VirtualNetwork::Host& host = network.get_host(names[1]);
+  EXPECT_EQ(host.get_connection_count(), shard_count * RegistrarLinks::registrar_count);
   const std::size_t initial_size = host.sent_size;
-  add_seat(second, first.seats.back().id.ticket_id);
+  add_seat(second, first.ticket_ids.rbegin()->second);
   network.run_for(2s);
-  EXPECT_EQ(first.seats.size(), 99U);
-  EXPECT_LT(host.sent_size - initial_size, 2 * 20'000U);
+  EXPECT_EQ(first.ticket_ids.size(), viewer_count - 1);
+  EXPECT_LT(host.sent_size - initial_size, 2000U);
 
-  partition_nodes({get_registrar_name(198), get_registrar_name(199)});
-  add_seat(first, second.seats.back().id.ticket_id);
+  partition_nodes({names[0], names[1]});
+  add_seat(first, second.ticket_ids.rbegin()->second);
   network.run_for(10s);
-  for (const auto& [name, relay] : reporters) EXPECT_EQ(relay.seats.size(), 100U) << name;
+  for (const auto& [name, relay] : reporters)
+    EXPECT_EQ(relay.ticket_ids.size(), viewer_count) << name;
 }
+
+INSTANTIATE_TEST_SUITE_P(Sizes, LargeClusterTest,
+                         testing::Values(std::array<std::size_t, 3>{200, 100, 1},
+                                         std::array<std::size_t, 3>{256, 10, 2}));
 
 }  // namespace
 }  // namespace voxcast

@@ -59,7 +59,7 @@ TEST(AdmissionBudget, FullRelayAllowsAStageSwitchUnlessTheCapIsHigher) {
   EXPECT_EQ(budget.reserve_session(request).result, JoinResult::Full);
   EXPECT_EQ(budget.get_status().reserved_mbps, viewer_mbps);
   EXPECT_TRUE(budget.get_superseded_ids().empty());
-  budget.release_session(request.replaced_id);
+  budget.release_session({}, request.replaced_id, SessionEnd::Closed);
   EXPECT_EQ(budget.get_status().reserved_mbps, 0);
 }
 
@@ -78,26 +78,34 @@ TEST(AdmissionBudget, BusyRelayRedirectsOnlyANewViewerThatAllowsIt) {
 
 TEST(AdmissionBudget, WithholdsFreedCapacityAtOnce) {
   AdmissionBudget budget({.max_viewer_count = 2});
-  budget.release_session(budget.reserve_session(make_request(1)).reservation_id);
+  budget.release_session({}, budget.reserve_session(make_request(1)).reservation_id,
+                         SessionEnd::Closed);
   EXPECT_EQ(budget.reserve_session(make_request(2)).result, JoinResult::Full);
-  budget.set_withheld_count(0);
+  budget.update_leases(TimePoint(3s));
   EXPECT_EQ(budget.reserve_session(make_request(2)).result, JoinResult::Admitted);
 }
 
 TEST(AdmissionBudget, WithholdsCapacityOnceForEachExpiredTicketBeyondAQuarter) {
   AdmissionBudget budget({.max_viewer_count = 80});
+  const auto count_withheld_slots = [&](Duration time) {
+    budget.update_leases(TimePoint(time));
+    const AdmissionStatus status = budget.get_status();
+    return 40 - status.viewer_count - status.spare_viewer_count;
+  };
   const auto expire_sessions = [&](Duration time, int first_id, int end_id) {
     for (int id = first_id; id < end_id; ++id) {
-      budget.add_expired_session(TimePoint(time), {.id = {std::to_string(id)}});
+      budget.release_session(TimePoint(time),
+                             budget.reserve_session(make_request(id, true)).reservation_id,
+                             SessionEnd::Silent);
     }
-    return budget.count_withheld_for_expired_sessions(TimePoint(time));
+    return count_withheld_slots(time);
   };
   EXPECT_EQ(expire_sessions(0min, 0, 10), 0U);
   EXPECT_EQ(expire_sessions(1min, 5, 25), 15U);
   budget.reserve_session(make_request(7, true));
-  EXPECT_EQ(budget.count_withheld_for_expired_sessions(TimePoint(1min)), 14U);
+  EXPECT_EQ(count_withheld_slots(1min), 14U);
   EXPECT_EQ(expire_sessions(2min, 25, 50), 39U);
-  EXPECT_EQ(budget.count_withheld_for_expired_sessions(TimePoint(13min)), 0U);
+  EXPECT_EQ(count_withheld_slots(13min), 0U);
 }
 
 TEST(AdmissionBudget, LimitsStandbySessionsPerTicket) {

@@ -1,4 +1,5 @@
 // What an admitted viewer keeps, and what it cannot gain, by further requests.
+#include "core/random.h"
 #include "relay/access_fixture.h"
 #include "support/expected_failure.h"
 
@@ -127,7 +128,7 @@ TEST_F(AdmittedViewerTest, ViewerInTheReserveMayReturnToItsStageAfterASwitchOrAH
 // The parameter is true if a partition hides the other relay's viewers.
 class MovedViewerTest : public AdmittedViewerTest, public testing::WithParamInterface<bool> {};
 
-TEST_P(MovedViewerTest, RelayWithoutFramesResellsOnlyWhatTheSumsInclude) {
+TEST_P(MovedViewerTest, RelayWithoutFramesResellsOnlyWhatAnotherRelayHasTakenOver) {
   admission.max_viewer_count = 6;
   encoder_behaviors["encoder-1"].has_rigs = false;
   encoder_behaviors["encoder-0"].has_rigs = GetParam();
@@ -144,7 +145,7 @@ TEST_P(MovedViewerTest, RelayWithoutFramesResellsOnlyWhatTheSumsInclude) {
   EXPECT_EQ(fill_relay("relay-0"), GetParam() ? 0 : 3);
 }
 
-TEST_P(MovedViewerTest, RelayOfALargeClusterResellsOnlyIfTheSumsIncludeEveryRelay) {
+TEST_P(MovedViewerTest, RelayOfALargeClusterResellsOnlyIfItHearsOfTheMoves) {
   constexpr int capacity = 8;
   admission.max_viewer_count = std::size_t{2} * capacity;
   start_cluster(2, 30);
@@ -152,6 +153,8 @@ TEST_P(MovedViewerTest, RelayOfALargeClusterResellsOnlyIfTheSumsIncludeEveryRela
   ASSERT_EQ(fill_relay("relay-0"), capacity);
   if (GetParam()) partition_nodes({"relay-0", "encoder-1"});
   for (int index = 0; index < capacity; ++index) {
+    join_viewer("relay-" + std::to_string(1 + index),
+                {.resume_token = viewers[index]->response->resume_token});
     ASSERT_EQ(request_join(*viewers[index], {.is_trial = true}), JoinResult::Admitted);
     ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
   }
@@ -284,8 +287,7 @@ TEST_F(AdmittedViewerTest, APartitionAfterAMoveResellsNothing) {
   ASSERT_EQ(fill_relay("relay-0"), 0);
   partition_nodes({"relay-0", "encoder-1"});
   network.run_for(12s);
-  const int admitted_count = fill_relay("relay-0");
-  VOXCAST_EXPECT_FAILURE("T25-1", [&] { EXPECT_EQ(admitted_count, 0); });
+  EXPECT_EQ(fill_relay("relay-0"), 0);
 }
 
 // The parameter is the time in milliseconds between the move and the partition.
@@ -309,10 +311,7 @@ TEST_P(EarlierMoveTest, APartitionResellsNothingAtAnyTime) {
     network.run_for(500ms);
     admitted_count += fill_relay("relay-0");
   }
-  const auto check_count = [&] { EXPECT_EQ(admitted_count, 0); };
-  // No registrar has heard of the move yet.
-  if (GetParam() == 0) return check_count();
-  VOXCAST_EXPECT_FAILURE("T25-1", check_count);
+  EXPECT_EQ(admitted_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(DelayMs, EarlierMoveTest,
@@ -334,11 +333,10 @@ TEST_F(AdmittedViewerTest, APartitionJustAfterAMoveResellsNothingWhileARelayIsDo
   network.run_for(100ms);
   partition_nodes({"relay-0", "encoder-1"});
   network.run_for(12s);
-  const int admitted_count = fill_relay("relay-0");
-  VOXCAST_EXPECT_FAILURE("T25-1", [&] { EXPECT_EQ(admitted_count, 0); });
+  EXPECT_EQ(fill_relay("relay-0"), 0);
 }
 
-TEST_F(AdmittedViewerTest, ViewersThatFailOverAndLeaveWhileTheirRelayIsDownReleaseTheReserve) {
+TEST_F(AdmittedViewerTest, ViewersThatFailOverKeepTheirRelaysSlotsUntilTheyLeave) {
   admission.max_viewer_count = 6;
   start_cluster(1, 3);
   ASSERT_EQ(fill_relay("relay-1"), 3);
@@ -354,10 +352,46 @@ TEST_F(AdmittedViewerTest, ViewersThatFailOverAndLeaveWhileTheirRelayIsDownRelea
   for (int index = 3; index < 6; ++index)
     moved_viewers.push_back(&join_viewer("relay-1", {.resume_token = tokens.at(index)}));
   network.run_for(12s);
-  ASSERT_EQ(fill_relay("relay-0"), 0);
+  ASSERT_EQ(fill_relay("relay-1"), 0);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  start_node("relay-2");
+  for (int step = 0; step < 30; ++step) {
+    network.run_for(100ms);
+    ASSERT_EQ(fill_relay("relay-2"), 0) << step;
+  }
   for (TestViewer* viewer : moved_viewers) viewer->close_connection();
   network.run_for(8s);
-  EXPECT_EQ(fill_relay("relay-0"), 3);
+  EXPECT_EQ(fill_relay("relay-2"), 3);
+}
+
+// T38-2: the sums withheld a share of the used reserve, rounded up, on every relay.
+TEST_F(AdmittedViewerTest, LastSlotIsSoldAfterRestartsWhileARelayIsDown) {
+  admission.max_viewer_count = 4;
+  start_cluster(1, 3);
+  ASSERT_EQ(fill_relay("relay-0"), 2);
+  const std::array tokens = {viewers[0]->response->resume_token, viewers[1]->response->resume_token,
+                             add_viewer("relay-1").response->resume_token};
+  for (const NodeName name : {"relay-0", "relay-1", "relay-2"}) kill_node(name);
+  for (const NodeName name : {"relay-0", "relay-1"}) start_node(name);
+  network.run_for(1s);
+  for (const std::string& token : tokens) join_viewer("relay-0", {.resume_token = token});
+  network.run_for(2s);
+  EXPECT_EQ(fill_relay("relay-0") + fill_relay("relay-1"), 1);
+}
+
+TEST_F(AdmittedViewerTest, ARelayThatRestartsInAPartitionResellsNothing) {
+  admission.max_viewer_count = 6;
+  start_cluster(1, 2);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  ASSERT_EQ(fill_relay("relay-1"), 3);
+  kill_node("relay-0");
+  for (int index = 0; index < 3; ++index)
+    join_viewer("relay-1", {.resume_token = viewers[index]->response->resume_token});
+  partition_nodes({"relay-1"});
+  start_node("relay-0");
+  network.run_for(5s);
+  const int admitted_count = fill_relay("relay-0");
+  VOXCAST_EXPECT_FAILURE("SLOT-1", [&] { EXPECT_EQ(admitted_count, 0); });
 }
 
 TEST_F(AdmittedViewerTest, ViewersThatChangeSessionsAndLeaveWhileARelayIsDownReleaseTheirCapacity) {
@@ -434,8 +468,7 @@ TEST_F(AdmittedViewerTest, APartitionSoonAfterAnotherRelayReturnsResellsNothing)
   network.run_for(500ms);
   partition_nodes({"relay-1", "encoder-1"});
   network.run_for(12s);
-  const int admitted_count = fill_relay("relay-0");
-  VOXCAST_EXPECT_FAILURE("T25-1", [&] { EXPECT_EQ(admitted_count, 0); });
+  EXPECT_EQ(fill_relay("relay-0"), 0);
 }
 
 // A paused relay reads the demotion only after the viewer has left its next relay.
@@ -455,8 +488,7 @@ TEST_F(AdmittedViewerTest, ViewersWhoseDemotionArrivesAfterTheyLeftReleaseTheirC
     viewers[index]->close_connection();
   }
   network.run_for(30s);
-  const int admitted_count = fill_relay("relay-0");
-  VOXCAST_EXPECT_FAILURE("T25-3", [&] { EXPECT_EQ(admitted_count, 3); });
+  EXPECT_EQ(fill_relay("relay-0"), 3);
 }
 
 TEST_F(AdmittedViewerTest, RestartedRelayWithholdsTheUsedReserveAtAnyCap) {
@@ -507,17 +539,83 @@ TEST_F(AdmittedViewerTest, AnUnwatchedStageHidesNoUsedReserveAfterARestartOfAllR
 }
 
 TEST(ExpiredSessionTest, EachSeatOfATicketWithholdsCapacity) {
-  AdmissionBudget budget({.max_viewer_count = 8});
-  for (std::uint64_t viewer_id = 1; viewer_id <= 4; ++viewer_id)
-    budget.add_expired_session({}, {.id = {"ticket", viewer_id}, .seat_count = 5});
+  AdmissionBudget budget({.max_viewer_count = 16});
   const auto join_viewer = [&](std::uint64_t viewer_id) {
-    budget.reserve_session({.ticket_id = "ticket", .viewer_id = viewer_id, .seat_count = 5});
-    return budget.count_withheld_for_expired_sessions({});
+    return budget.reserve_session({.ticket_id = "ticket", .viewer_id = viewer_id, .seat_count = 5})
+        .reservation_id;
   };
-  EXPECT_EQ(join_viewer(5), 3U);
-  EXPECT_EQ(join_viewer(1), 2U);
-  EXPECT_EQ(join_viewer(6), 1U);  // It takes the seat of a suspended viewer.
+  for (std::uint64_t viewer_id = 1; viewer_id <= 4; ++viewer_id)
+    budget.release_session({}, join_viewer(viewer_id), SessionEnd::Moved);
+  const auto count_withheld_slots = [&](std::uint64_t viewer_id) {
+    join_viewer(viewer_id);
+    return 8 - budget.get_status().viewer_count - budget.get_status().spare_viewer_count;
+  };
+  EXPECT_EQ(count_withheld_slots(5), 4U);
+  EXPECT_EQ(count_withheld_slots(1), 3U);
+  EXPECT_EQ(count_withheld_slots(6), 2U);  // It takes the seat of an absent viewer.
 }
+
+// Viewers join, move, try relays and leave, while the cluster is cut in ever new ways.
+class SlotInvariantTest : public AdmittedViewerTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr int relay_count = 4, slot_count = 3 * relay_count;
+
+  NodeName draw_relay() { return "relay-" + std::to_string(random_.draw_index(relay_count)); }
+
+  void sell_slots(const NodeName& relay_name) {
+    const std::size_t first_index = viewers.size();
+    for (int index = 0, count = fill_relay(relay_name); index < count; ++index)
+      audience_.emplace_back(viewers[first_index + index].get(), relay_name);
+  }
+
+  void move_viewer() {
+    auto& [viewer, relay_name] = audience_[random_.draw_index(audience_.size())];
+    const NodeName target = draw_relay();
+    if (target == relay_name) return;
+    const bool is_trial = random_.draw_bernoulli(0.3);
+    TestViewer& next =
+        join_viewer(target, {.is_trial = is_trial, .resume_token = viewer->response->resume_token});
+    network.run_for(random_.draw_index(4) * 100ms);
+    if (is_trial) return next.close_connection();
+    ASSERT_EQ(request_join(*viewer, {.is_standby = true}), JoinResult::Standby);
+    std::exchange(viewer, &next)->close_connection();
+    relay_name = target;
+  }
+
+  Random random_{static_cast<std::uint64_t>(GetParam())};
+  std::vector<std::pair<TestViewer*, NodeName>> audience_;
+};
+
+TEST_P(SlotInvariantTest, ViewersNeverExceedTheSlotsAndEverySlotIsSoldInTheEnd) {
+  admission.max_viewer_count = 6;
+  admission.lease_duration = 150s;
+  encoder_behaviors["encoder-0"].has_rigs = false;
+  start_cluster(1, relay_count);
+  for (int step = 0; step < 120; ++step) {
+    const std::uint64_t action = audience_.empty() ? 0 : random_.draw_index(10);
+    if (action < 3) {
+      sell_slots(draw_relay());
+    } else if (action < 7) {
+      move_viewer();
+    } else if (action == 7) {
+      random_.shuffle_range(audience_);
+      audience_.back().first->close_connection();
+      audience_.pop_back();
+    } else if (action == 8) {
+      partition_nodes({draw_relay(), draw_relay()});
+    } else {
+      network.heal_partitions();
+    }
+    network.run_for(random_.draw_index(8) * 200ms);
+    ASSERT_LE(audience_.size(), slot_count) << step;
+  }
+  network.heal_partitions();
+  network.run_for(admission.lease_duration + 10s);
+  for (int index = 0; index < relay_count; ++index) sell_slots("relay-" + std::to_string(index));
+  EXPECT_EQ(audience_.size(), slot_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlotInvariantTest, testing::Range(1, 7));
 
 }  // namespace
 }  // namespace voxcast

@@ -37,7 +37,6 @@ struct TrafficCounters {
   std::uint64_t backbone_size = 0;  // Media and its feedback, sent to nodes.
   std::uint64_t control_size = 0;   // Other datagram messages sent to nodes.
   std::uint64_t keyframe_request_count = 0;
-  std::uint64_t seat_report_size = 0;  // Received.
 };
 
 Address get_simulated_address(const NodeName& name);

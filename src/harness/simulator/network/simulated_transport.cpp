@@ -348,7 +348,6 @@ void SimulatedTransport::deliver_message(ConnectionId id, const Packet& packet) 
     endpoint_.counters.keyframe_request_count += may_request_keyframe(get_message_type(message));
   }
   if (endpoint_.machine.is_metered() && get_message_type(message) == MessageType::SeatReport) {
-    endpoint_.counters.seat_report_size += message.size();
     endpoint_.machine.charge_operation(CpuOperation::SeatReportByte, message.size());
   }
   handler_->handle_message(endpoint_.machine.get_local_time(), id, message);

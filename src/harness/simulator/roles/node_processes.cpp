@@ -40,8 +40,6 @@ class RelayProcess : public RoleProcess {
                 .seed = node.get_run_random().draw_bits(),
                 .log = &get_log_replica()}) {
     start_role(relay_);
-    const std::uint64_t report_size = endpoint.counters.seat_report_size;
-    if (node.machine.is_metered()) schedule_seat_scan(report_size, report_size);
   }
 
   RelayStatus get_status() const { return relay_.get_status(); }
@@ -51,16 +49,6 @@ class RelayProcess : public RoleProcess {
   }
 
  private:
-  // A registrar scans the seats of the last SeatReport::interval twice in each. The arguments are
-  // the totals of received reports at the last two scans.
-  void schedule_seat_scan(std::uint64_t earlier_size, std::uint64_t last_size) {
-    endpoint.schedule_task(SeatReport::interval / 2, [=, this] {
-      const std::uint64_t size = endpoint.counters.seat_report_size;
-      endpoint.machine.charge_operation(CpuOperation::SeatScanByte, size - earlier_size);
-      schedule_seat_scan(last_size, size);
-    });
-  }
-
   MeteredVerifier verifier_;
   RelayNode relay_;
 };

@@ -20,8 +20,8 @@ struct MeteredMachine : testing::Test, TestSite {
   }
 
   void occupy_loop(Duration cpu_time) {
-    machine.charge_operation(CpuOperation::SeatScanByte,
-                             to_seconds(cpu_time) / get_cost_s(CpuOperation::SeatScanByte));
+    machine.charge_operation(CpuOperation::SeatReportByte,
+                             to_seconds(cpu_time) / get_cost_s(CpuOperation::SeatReportByte));
   }
 
   LoggingProcess& encoder = add_process("encoder-1");
