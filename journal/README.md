@@ -26,6 +26,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
 | [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |
 | [ticket-seats](ticket-seats.md) | One viewer for each ticket, without a coordinator |
+| [admission-slots](admission-slots.md) | Slots with leases, and registrars that get only changes |
 | [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
 | [calibration-verdict](calibration-verdict.md) | Reporting wrong poses, units and empty cameras without a majority |
 | [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
@@ -158,7 +159,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-dashboard-refuses-hold](bug-dashboard-refuses-hold.md) | The dashboard refused a Hold after its own Go live (T8-1) |
 | [bug-deep-buffer-near-base-rate](bug-deep-buffer-near-base-rate.md) | No picture behind a deep buffer near the base layers' rate (T24-1) |
 | [bug-deletion-races](bug-deletion-races.md) | A deleted second was reported, and a deletion was not durable |
-| [bug-departed-viewers-stay-withheld](bug-departed-viewers-stay-withheld.md) | While a relay is down, capacity stays withheld for viewers that have left (T25-3, partly open) |
+| [bug-departed-viewers-stay-withheld](bug-departed-viewers-stay-withheld.md) | While a relay is down, capacity stays withheld for viewers that have left (T25-3) |
 | [bug-descriptor-exhaustion](bug-descriptor-exhaustion.md) | Web connections could use all descriptors of a relay |
 | [bug-detail-stays-limited](bug-detail-stays-limited.md) | After a rate drop, a download or a longer route held a viewer at the base layer (T34-1) |
 | [bug-dns-outage](bug-dns-outage.md) | Unused names fail during a DNS outage (T19-4, partly open) |
@@ -166,7 +167,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-download-queue](bug-download-queue.md) | A download kept its queue beyond the deadline |
 | [bug-dropped-gap-becomes-idle](bug-dropped-gap-becomes-idle.md) | A dropped start becomes idle time once the encoders are removed (T27-1) |
 | [bug-dummy-frame-moves-recording](bug-dummy-frame-moves-recording.md) | A dummy point in an empty frame misplaced a recording (T31-5) |
-| [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversells a show if viewers moved before it (T25-1, open) |
+| [bug-earlier-move-oversells](bug-earlier-move-oversells.md) | A partition oversells a show if viewers moved before it (T25-1) |
 | [bug-early-dispose-leaks-connection](bug-early-dispose-leaks-connection.md) | An early `dispose()` left a WebRTC connection open (T20-6) |
 | [bug-egress-collapse](bug-egress-collapse.md) | LIVE-4: heavy random loss left relays at 10 fps long afterwards |
 | [bug-empty-relay-full](bug-empty-relay-full.md) | W7: an empty relay answers `Full` after many sessions expired |
@@ -221,7 +222,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-initial-state-outranks-hold](bug-initial-state-outranks-hold.md) | After a loss of etcd, `stage add` put a held stage on air (T13-1) |
 | [bug-interrupted-source-search](bug-interrupted-source-search.md) | The search for frames lost time, or its handshakes |
 | [bug-jitter-raises-rebroadcast-rate](bug-jitter-raises-rebroadcast-rate.md) | Jitter raised a rebroadcast's frame rate (T35-4) |
-| [bug-last-seat-unsold](bug-last-seat-unsold.md) | The last seat can stay unsold after a restart (T38-2, open) |
+| [bug-last-seat-unsold](bug-last-seat-unsold.md) | The last seat can stay unsold after a restart (T38-2) |
 | [bug-lasting-delay](bug-lasting-delay.md) | A lasting delay moved a running node's clock |
 | [bug-late-admission-enters-next-show](bug-late-admission-enters-next-show.md) | A ticket admitted after the venue stopped entered the next show (T11-2) |
 | [bug-late-cameras](bug-late-cameras.md) | Cameras that started after the sound left no reported loss |

@@ -11,3 +11,4 @@
   and releasing both would oversell. `node remove` of the dead relay releases the capacity.
 - **Tests:** For (a), `ViewersThatChangeSessionsAndLeaveWhileARelayIsDownReleaseTheirCapacity`, the former expected failure, and
   `AViewerThatChangesSessionsAndThenMovesStaysWithheldInAPartition`. `ViewersWhoseDemotionArrivesAfterTheyLeftReleaseTheirCapacity` is an expected failure for (b).
+- **Closed by** [slots with leases](admission-slots.md), which replace the sums.

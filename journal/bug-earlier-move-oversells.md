@@ -15,3 +15,4 @@
 - **Tests:** These are expected failures: `APartitionAfterAMoveResellsNothing`, `EarlierMoveTest` with any delay but 0,
   `APartitionJustAfterAMoveResellsNothingWhileARelayIsDown` and `APartitionSoonAfterAnotherRelayReturnsResellsNothing`. A fix must keep
   `ViewersThatFailOverAndLeaveWhileTheirRelayIsDownReleaseTheReserve` and the test of T34-2 passing. `HiddenExcessTrackerTest` was deleted with its class.
+- **Closed by** [slots with leases](admission-slots.md), which replace the sums.

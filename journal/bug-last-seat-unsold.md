@@ -6,3 +6,4 @@
 - **Fix:** None attempted.
 - **Cost and limits:** After one relay's restart, the wait exceeded 9 s in 6 of 11 runs with the [fix of T38-1](bug-restarted-parent-oversells.md), and in 2 of 13 without, on saturated cores. That fix stays, since overselling is worse.
 - **Test:** None.
+- **Closed by** [slots with leases](admission-slots.md), which replace the sums.
