@@ -18,8 +18,8 @@ constexpr std::size_t block_size = 16 << 20, block_count = 7;
 
 }  // namespace
 
-void configure_shared_heap() {
-  mallopt(M_ARENA_MAX, 1);
+void configure_heap(bool is_shared) {
+  if (is_shared) mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, max_mmap_threshold);
   mallopt(M_TRIM_THRESHOLD, max_free_heap_size);
 }

@@ -23,7 +23,7 @@ double measure_resident_fraction_of_new_buffer() {
 }
 
 void exit_with_reserve_status() {
-  configure_shared_heap();
+  configure_heap(/*is_shared=*/true);
   prefault_heap();
   const double fraction =
       std::async(std::launch::async, measure_resident_fraction_of_new_buffer).get();
@@ -31,7 +31,7 @@ void exit_with_reserve_status() {
   std::_Exit(fraction > 0.9 ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
-// Runs in a new process, because configure_shared_heap() must precede the first thread.
+// Runs in a new process, because configure_heap() must precede the first thread.
 TEST(HeapReserveTest, AnotherThreadAllocatesMemoryThatIsAlreadyResident) {
   if (mallinfo2().arena == 0) GTEST_SKIP() << "a sanitizer has replaced glibc's allocator";
   GTEST_FLAG_SET(death_test_style, "threadsafe");

@@ -89,17 +89,28 @@ StandbyLayers parse_standby_layers(std::string_view name) {
   return name == "base" ? StandbyLayers::Base : StandbyLayers::Auto;
 }
 
-// The event loop reads about 2 Gbit/s of images at most, and it also publishes. Idle threads cost a
-// starved encoder much, so a small stage has none (journal/rig-reading.md).
+// Above this, a stage is large: it needs threads that read its rigs, and a heap for each thread.
+// Idle threads cost a starved encoder much, so a small stage has neither (journal/rig-reading.md).
+constexpr int max_small_stage_rig_count = 12;
+
+int count_rigs(const Membership& membership, const StageName& stage) {
+  return static_cast<int>(std::ranges::count_if(membership.nodes, [&](const NodeRecord& node) {
+    return node.role == Role::Rig && node.stage == stage && node.has_images;
+  }));
+}
+
 int count_rig_threads(const Membership& membership, const StageName& stage, int max_core_count) {
-  constexpr int max_unthreaded_rig_count = 12, rigs_per_thread = 6;
-  const auto rig_count =
-      static_cast<int>(std::ranges::count_if(membership.nodes, [&](const NodeRecord& node) {
-        return node.role == Role::Rig && node.stage == stage && node.has_images;
-      }));
-  if (rig_count <= max_unthreaded_rig_count) return 0;
+  constexpr int rigs_per_thread = 6;
+  const int rig_count = count_rigs(membership, stage);
+  if (rig_count <= max_small_stage_rig_count) return 0;
   return std::min(rig_count / rigs_per_thread,
                   std::min(max_core_count, count_available_cores()) / 2);
+}
+
+bool has_large_stage(const Membership& membership) {
+  return std::ranges::any_of(membership.stages, [&](const StageRecord& stage) {
+    return count_rigs(membership, stage.name) > max_small_stage_rig_count;
+  });
 }
 
 class EncoderRole {
@@ -211,7 +222,7 @@ class EncoderRole {
 }  // namespace
 
 Status run_encoder_role(RoleHost& host) {
-  configure_shared_heap();
+  configure_heap(/*is_shared=*/!has_large_stage(host.get_membership()));
   EncoderRole(host).run_node();
   return {};
 }
