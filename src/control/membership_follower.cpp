@@ -33,11 +33,13 @@ CommandLog load_log(MembershipFollowerOptions& options) {
 
 Membership select_defaults(const CommandLog& log, const MembershipFollowerOptions& options) {
   const std::optional<LegacySnapshot>& legacy = options.saved.legacy_snapshot;
-  if (legacy && !legacy->membership.nodes.empty()) return legacy->membership;
+  std::vector<StageRecord> legacy_stages;
+  if (legacy) legacy_stages.assign(legacy->stages.begin(), legacy->stages.end());
+  if (legacy && !legacy->membership.nodes.empty()) return {legacy->membership.nodes, legacy_stages};
   if (!log.get_heads({CommandKind::Node, options.own_record.name}).empty()) return {};
   Membership defaults = options.configuration;
   // A stages.json of 0.2.0, whose membership.json is lost.
-  if (legacy && !legacy->membership.stages.empty()) defaults.stages = legacy->membership.stages;
+  if (!legacy_stages.empty()) defaults.stages = legacy_stages;
   return defaults;
 }
 

@@ -15,24 +15,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeRecord, name, role, region, address, web_
                                    has_images, has_audio)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShowBoundary, end_time, start_time)
 
-// An array, since a stage has hundreds of them.
-static void to_json(nlohmann::json& json, const StageStateChange& change) {
-  json = nlohmann::json::array({change.time, change.state, change.follows_gap});
-  if (change.accuracy != TimeAccuracy::Exact)
-    json.insert(json.end(), {change.accuracy == TimeAccuracy::Superseded, change.command_id});
-}
-static void from_json(const nlohmann::json& json, StageStateChange& change) {
-  change = {json.at(0).get<ClusterTime>(), json.at(1).get<StageState>(), json.at(2).get<bool>()};
-  if (json.size() == 3) return;
-  change.accuracy = json.at(3).get<bool>() ? TimeAccuracy::Superseded : TimeAccuracy::Estimated;
-  change.command_id = json.at(4).get<std::int64_t>();
-}
-
 // Without the signatures, which only the log itself needs.
 static void to_json(nlohmann::json& json, const SharedStageLog& log) {
-  std::vector<StageEntry> entries = get_stage_log(log).get_entries();
-  for (StageEntry& entry : entries) entry.signature.clear();
-  json = boost::algorithm::hex(serialize_fields(entries));
+  json = boost::algorithm::hex(serialize_fields(get_stage_log(log).list_unsigned_entries()));
 }
 static void from_json(const nlohmann::json& json, SharedStageLog& log) {
   auto entries =
@@ -55,17 +40,11 @@ static void visit_stage_fields(auto& stage, const auto& visit) {
   visit("show", stage.show);
   visit("color_quality", stage.color_quality);
   visit("priority_boxes", stage.priority_boxes);
-  visit("state_changes", stage.state_changes);
-  visit("settings_change_time", stage.settings_change_time);
-  visit("has_estimated_time", stage.has_estimated_time);
-  visit("state_command_version", stage.state_command_version);
-  visit("settings_command_version", stage.settings_command_version);
   visit("commands", stage.log);
 }
 static void to_json(nlohmann::json& json, const StageRecord& stage) {
   visit_stage_fields(stage, [&](const char* key, const auto& value) { json[key] = value; });
   if (stage.priority_boxes.empty()) json.erase("priority_boxes");
-  if (!stage.has_estimated_time) json.erase("has_estimated_time");
   if (!stage.log.pointer) json.erase("commands");
 }
 // Records that earlier releases stored lack the later fields.
@@ -86,17 +65,6 @@ static void from_json(const nlohmann::json& json, MembershipSnapshot& snapshot) 
   json.at("revision").get_to(snapshot.revision);
   json.at("membership").get_to(snapshot.membership);
   if (json.contains("node_versions")) json["node_versions"].get_to(snapshot.node_versions);
-}
-
-// A StageRecord with one more field.
-static void to_json(nlohmann::json& json, const StageStateRequest& request) {
-  json = request.stage;
-  if (request.expected_change_time) json["expected_change_time"] = *request.expected_change_time;
-}
-static void from_json(const nlohmann::json& json, StageStateRequest& request) {
-  json.get_to(request.stage);
-  if (json.contains("expected_change_time"))
-    request.expected_change_time = json["expected_change_time"].get<ClusterTime>();
 }
 
 Membership MembershipSnapshot::get_current_membership() const {
@@ -148,8 +116,6 @@ Result<Record> parse_membership_json(std::string_view text) {
 template std::string format_membership_json(const NodeRecord&);
 template std::string format_membership_json(const StageRecord&);
 template std::string format_membership_json(const MembershipSnapshot&);
-template std::string format_membership_json(const StageStateRequest&);
-template Result<StageStateRequest> parse_membership_json(std::string_view);
 template Result<NodeRecord> parse_membership_json(std::string_view);
 template Result<StageRecord> parse_membership_json(std::string_view);
 template Result<MembershipSnapshot> parse_membership_json(std::string_view);

@@ -20,13 +20,6 @@ struct MembershipSnapshot {
   Membership get_current_membership() const;
 };
 
-// The body of control_routes::put_stage.
-struct StageStateRequest {
-  StageRecord stage;
-  // The state_change_time that the author read.
-  std::optional<ClusterTime> expected_change_time;
-};
-
 // Quotes and escapes any bytes. fmt 9's own {:?} aborts on some invalid UTF-8.
 std::string quote_text(std::string_view text);
 
@@ -34,7 +27,7 @@ std::string quote_text(std::string_view text);
 Status validate_node_name(std::string_view name);
 Status validate_stage_name(std::string_view name);
 
-// Record is NodeRecord, StageRecord, StageStateRequest or MembershipSnapshot.
+// Record is NodeRecord, StageRecord or MembershipSnapshot.
 template <typename Record>
 std::string format_membership_json(const Record& record);
 template <typename Record>

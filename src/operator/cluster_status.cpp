@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/json_types.h"
+#include "control/log/stage_log.h"
 #include "node/status_group.h"
 #include "operator/alarms.h"
 #include "operator/status_text.h"
@@ -94,6 +95,18 @@ void add_spool_backlog(Json& summary, const Json& nodes) {
   }
 }
 
+// Null unless an off-air command that a Live command did not know of keeps the stage off air.
+Json describe_conflict(const StageRecord& stage) {
+  const StageLog& log = get_stage_log(stage.log);
+  const StageEntry* blocked = log.find_blocked_live_command();
+  if (blocked == nullptr) return nullptr;
+  const auto describe_command = [](const StageEntry& entry) {
+    return Json{{"state", entry.command.state}, {"unix_time_seconds", to_seconds(entry.wall_time)}};
+  };
+  return {{"in_force", describe_command(*log.find_command_in_force())},
+          {"blocked", describe_command(*blocked)}};
+}
+
 }  // namespace
 
 bool has_other_protocol_version(const Json& node) {
@@ -126,6 +139,7 @@ StageState get_applied_state(const StageRecord& stage, const Json& nodes) {
 Json summarize_stage(const StageRecord& stage, const Json& nodes) {
   Json summary = {{"name", stage.name},
                   {"state", get_applied_state(stage, nodes)},
+                  {"conflict", describe_conflict(stage)},
                   {"is_streaming", false},
                   {"point_count", 0},
                   {"primary_encoder", nullptr},

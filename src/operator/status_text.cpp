@@ -1,5 +1,6 @@
 #include "operator/status_text.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include "control/json_types.h"
@@ -43,6 +44,20 @@ std::string describe_levels(const Json& levels) {
   return join_parts(parts);
 }
 
+std::string describe_conflict(const Json& stage) {
+  const Json conflict = stage.value("conflict", Json());
+  if (conflict.is_null()) return "";
+  const auto format_time = [&](const char* key) {
+    return fmt::format(
+        "{:%F %T} UTC",
+        fmt::gmtime(static_cast<std::time_t>(get_number(conflict[key], "unix_time_seconds"))));
+  };
+  return fmt::format(
+      "  conflict `{}` of {} overrides `live` of {}, from another etcd; repeat the command that "
+      "you want\n",
+      get_text(conflict["in_force"], "state"), format_time("in_force"), format_time("blocked"));
+}
+
 std::string format_stage(const Json& stage) {
   const std::string source =
       stage["is_streaming"] ? fmt::format("{} points from {}", get_number(stage, "point_count"),
@@ -56,11 +71,13 @@ std::string format_stage(const Json& stage) {
           ? fmt::format("; {} get frames that are too old to display", late_viewer_count)
           : "";
   return fmt::format(
-      "Stage {}: {}, {}\n  rigs     {}\n  viewers  {}; frame age up to {:.0f} ms; {} freezes{}\n  "
+      "Stage {}: {}, {}\n{}  rigs     {}\n  viewers  {}; frame age up to {:.0f} ms; {} freezes{}\n "
+      " "
       "archive  {}\n\n",
-      get_text(stage, "name"), get_text(stage, "state"), source, describe_rigs(stage["rigs"]),
-      describe_levels(stage["levels"]), 1000 * get_number(stage, "viewer_frame_age_seconds"),
-      get_number(stage, "freezes_total"), late_viewers, archive);
+      get_text(stage, "name"), get_text(stage, "state"), source, describe_conflict(stage),
+      describe_rigs(stage["rigs"]), describe_levels(stage["levels"]),
+      1000 * get_number(stage, "viewer_frame_age_seconds"), get_number(stage, "freezes_total"),
+      late_viewers, archive);
 }
 
 std::string describe_stages(const Json& node) {

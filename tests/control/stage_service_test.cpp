@@ -329,7 +329,7 @@ TEST_F(StageServiceTest, NoNodesKeyCanChangeAStage) {
       const LogPoll poll{.batches =
                              sign_run(++run, make_stage_batch("main", entry).commands, role)};
       send_node_request(role, "node", control_routes::poll_log, serialize_fields(poll));
-      const LegacySnapshot snapshot{{.membership = {.stages = {{"main", state, ClusterTime(6s)}}}}};
+      const LegacySnapshot snapshot{.stages = {{{"main", state, ClusterTime(6s)}}}};
       send_node_request(role, "node", control_routes::import_records,
                         serialize_fields(ImportRequest{"node", format_legacy_snapshot(snapshot)}));
       clock.advance_by(1s);

@@ -26,7 +26,7 @@ class CacheFilesTest : public testing::Test {
   }
 
   StageState load_state() {
-    return load_legacy_membership(directory.get_path()).value().membership.stages.at(0).state;
+    return load_legacy_membership(directory.get_path()).value().stages.at(0).state;
   }
 
   TemporaryDirectory directory;

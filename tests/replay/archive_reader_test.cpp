@@ -461,7 +461,7 @@ TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapOfTheSound) {
   record_seconds(2);
   clock.advance_by(3s);
   record_seconds(2);
-  migrate_stage_record(membership.stages[0], {stage, StageState::Ended, ClusterTime(500ms)});
+  migrate_stage_record(membership.stages[0], {{stage, StageState::Ended, ClusterTime(500ms)}});
   broadcast_membership();
   clock.advance_by(5s);
   ASSERT_TRUE(export_show("allowed.wav", true));
@@ -473,7 +473,7 @@ TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapThatStartsAtIt) 
   record_second();
   clock.advance_by(5s);
   record_seconds(11);
-  migrate_stage_record(membership.stages[0], {stage, StageState::Ended, ClusterTime(950ms)});
+  migrate_stage_record(membership.stages[0], {{stage, StageState::Ended, ClusterTime(950ms)}});
   EXPECT_TRUE(make_reader().describe_show(list_shows()->at(0))->gaps == (Ranges{{stage, 1, 5}}));
 }
 
@@ -482,14 +482,14 @@ TEST_F(ArchiveReaderTest, AnEarlyEndOfAnEarlierReleaseHidesNoGapBeforeAShortReco
   record_second();
   clock.advance_by(5s);
   record_seconds(2);
-  migrate_stage_record(membership.stages[0], {stage, StageState::Ended, ClusterTime(950ms)});
+  migrate_stage_record(membership.stages[0], {{stage, StageState::Ended, ClusterTime(950ms)}});
   const Ranges gaps = make_reader().describe_show(list_shows()->at(0))->gaps;
   VOXCAST_EXPECT_FAILURE("T17-6", [&] { EXPECT_FALSE(gaps.empty()); });
 }
 
 TEST_F(ArchiveReaderTest, EndedTimeOfAnEarlierReleaseIsNoDropout) {
   record_seconds(2);
-  migrate_stage_record(membership.stages[0], {stage, StageState::Ended, ClusterTime(1950ms)});
+  migrate_stage_record(membership.stages[0], {{stage, StageState::Ended, ClusterTime(1950ms)}});
   broadcast_membership();
   clock.advance_by(5s);
   record_second();
@@ -534,7 +534,7 @@ class MissedHoldTest : public ArchiveReaderTest, public testing::WithParamInterf
   void give_commands(ClusterTime hold_time, StageState estimated_state) {
     StageRecord& record = membership.stages[0];
     if (GetParam()) {
-      LegacyStageRecord legacy_record{.name = stage};
+      LegacyStageRecord legacy_record{{.name = stage}};
       record_state_change(legacy_record, StageState::Hold, hold_time);
       record_estimated_change(legacy_record, estimated_state, hold_time + 1us, 1);
       return migrate_stage_record(record, legacy_record);

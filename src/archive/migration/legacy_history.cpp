@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "archive/migration/state_change_index.h"
-#include "control/migration/legacy_stage_record.h"
+#include "control/migration/stage_migration.h"
 
 namespace voxcast {
 namespace {
@@ -245,16 +245,15 @@ std::optional<LegacyStageRecord> find_last_record(const StageLog& log, const Sta
   if (!log.get_entries().empty()) {
     const StageEntry& first = log.get_entries().front();
     if (!first.parents.empty()) return std::nullopt;
-    return LegacyStageRecord{.state = first.command.previous_state};
+    return LegacyStageRecord{{.state = first.command.previous_state}};
   }
   if (record == nullptr) return std::nullopt;
-  return *record;
+  return LegacyStageRecord{*record};
 }
 
 }  // namespace
 
 std::vector<ShowEvent> list_legacy_events(const StageRecord& stage) {
-  if (!stage.log.pointer) return derive_show_events(stage);
   std::vector<ShowEvent> events;
   for (const LegacyStageRecord& record : list_legacy_records(get_stage_log(stage.log)))
     std::ranges::move(derive_show_events(record), std::back_inserter(events));

@@ -36,7 +36,7 @@ struct StageCommand {
   CommandTime time;
   StageState previous_state = StageState::Hold;  // As the author saw it.
   StageCommandKind kind = StageCommandKind::Change;
-  std::string legacy_record;  // Only for Migration. See control/migration/legacy_stage_record.h.
+  std::string legacy_record;  // Only for Migration. See control/migration/stage_migration.h.
   bool operator==(const StageCommand&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.state, self.time, self.previous_state, self.kind, self.legacy_record);

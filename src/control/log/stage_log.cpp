@@ -5,7 +5,7 @@
 
 #include <fmt/core.h>
 
-#include "control/migration/legacy_stage_record.h"
+#include "control/migration/stage_migration.h"
 
 namespace voxcast {
 namespace {

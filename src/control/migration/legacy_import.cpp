@@ -5,7 +5,7 @@
 #include "cluster/topology.h"
 #include "control/json_types.h"
 #include "control/log/record_commands.h"
-#include "control/migration/legacy_stage_record.h"
+#include "control/migration/stage_migration.h"
 #include "control/store_keys.h"
 
 namespace voxcast {
@@ -65,7 +65,7 @@ void import_nodes(const LegacySnapshot& snapshot, const CommandLog& log, bool ad
 }
 
 // Without a command version, the best substitute is a cluster time, which starts as a Unix time.
-Duration get_settings_time(const StageRecord& stage) {
+Duration get_settings_time(const LegacyStageRecord& stage) {
   const auto get_count = [](ClusterTime time) { return time.time_since_epoch().count(); };
   if (stage.is_removed && stage.state_change_time != ClusterTime()) {
     return convert_version(stage.state_command_version != 0 ? stage.state_command_version
@@ -81,8 +81,8 @@ Duration get_settings_time(const StageRecord& stage) {
                    get_configuration_time(stage.state_change_time.time_since_epoch());
 }
 
-void import_stage(const StageRecord& stage, const CommandLog& log, const ImportOptions& options,
-                  Commands& commands) {
+void import_stage(const LegacyStageRecord& stage, const CommandLog& log,
+                  const ImportOptions& options, Commands& commands) {
   if (!validate_stage_name(stage.name) || (is_from_configuration(stage) && !options.is_store) ||
       stage.state_change_time.time_since_epoch() > max_imported_time)
     return;
@@ -104,7 +104,7 @@ void import_stage(const StageRecord& stage, const CommandLog& log, const ImportO
 Commands list_import_commands(const LegacySnapshot& snapshot, const CommandLog& log,
                               const ImportOptions& options) {
   Commands commands;
-  for (const StageRecord& stage : snapshot.membership.stages)
+  for (const LegacyStageRecord& stage : snapshot.stages)
     import_stage(stage, log, options, commands);
   import_nodes(snapshot, log, options.adds_nodes, commands);
   import_revocations(snapshot.revoked_tickets, log, commands);
@@ -136,8 +136,7 @@ LegacySnapshot extract_records(const CommandLog& log) {
     if (key.kind != CommandKind::StageSettings) continue;
     if (std::optional<StageRecord> stage = find_settings_or_tombstone(log, key.subject)) {
       stage->state = StageState::Hold;
-      stage->settings_change_time = ClusterTime(wall_time);
-      snapshot.membership.stages.push_back(*std::move(stage));
+      snapshot.stages.push_back({*std::move(stage), {}, ClusterTime(wall_time)});
     }
   }
   return snapshot;
@@ -232,6 +231,7 @@ Task<Result<std::size_t>> import_records(LogStore& log_store, KeyValueStore& sto
     // store itself drops expired relays. A node may have revocations directly from an operator.
     if (version && snapshot.store_id == version->first && snapshot.revision <= version->second) {
       snapshot.membership = {};
+      snapshot.stages.clear();
       snapshot.node_versions.clear();
     }
     const bool is_accepted = copy.is_signed || is_operator;

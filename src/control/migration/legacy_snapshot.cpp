@@ -5,7 +5,6 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "control/json_types.h"
-#include "control/stage_record.h"
 #include "control/store_keys.h"
 
 namespace voxcast {
@@ -23,8 +22,8 @@ std::string decode_hex(std::string_view text) {
   }
 }
 
-void apply_peer_state(const StageRecord& peer_state, std::vector<StageRecord>& stages) {
-  const auto stage = std::ranges::find(stages, peer_state.name, &StageRecord::name);
+void apply_peer_state(const LegacyStageRecord& peer_state, std::vector<LegacyStageRecord>& stages) {
+  const auto stage = std::ranges::find(stages, peer_state.name, &LegacyStageRecord::name);
   if (stage == stages.end() || stage->state_change_time >= peer_state.state_change_time) return;
   record_state_change(*stage, peer_state.state, peer_state.state_change_time);
   stage->state_changes.back().follows_gap = true;
@@ -32,9 +31,10 @@ void apply_peer_state(const StageRecord& peer_state, std::vector<StageRecord>& s
 }
 
 template <typename Record>
-Status parse_entries(const std::vector<KeyValue>& entries, std::vector<Record>& records) {
+Status parse_entries(const std::vector<KeyValue>& entries, std::vector<Record>& records,
+                     Result<Record> (*parse_record)(std::string_view)) {
   for (const KeyValue& entry : entries) {
-    Result<Record> record = parse_membership_json<Record>(entry.value);
+    Result<Record> record = parse_record(entry.value);
     VOXCAST_RETURN_IF_ERROR(record);
     records.push_back(std::move(*record));
   }
@@ -51,9 +51,16 @@ Result<LegacySnapshot> parse_legacy_snapshot(std::string_view text) {
                             json.value("stage_copies", Texts())};
     std::ranges::move(json.value("signed_copies", Texts()),
                       std::back_inserter(snapshot.signed_copies));
+    snapshot.membership.stages.clear();
+    for (const nlohmann::json& stage :
+         json["membership"].value("stages", nlohmann::json::array())) {
+      Result<LegacyStageRecord> record = parse_legacy_stage(dump_json(stage));
+      if (!record) throw std::invalid_argument(record.error().message);
+      snapshot.stages.push_back(*std::move(record));
+    }
     for (const nlohmann::json& state : json.value("peer_states", nlohmann::json::array())) {
-      if (const auto record = parse_membership_json<StageRecord>(dump_json(state)))
-        apply_peer_state(*record, snapshot.membership.stages);
+      if (const auto record = parse_legacy_stage(dump_json(state)))
+        apply_peer_state(*record, snapshot.stages);
     }
     return snapshot;
   });
@@ -62,6 +69,8 @@ Result<LegacySnapshot> parse_legacy_snapshot(std::string_view text) {
 std::string format_legacy_snapshot(const LegacySnapshot& snapshot) {
   auto json = nlohmann::json::parse(format_membership_json<MembershipSnapshot>(snapshot));
   json["membership"]["revoked_tickets"] = snapshot.revoked_tickets;
+  for (const LegacyStageRecord& stage : snapshot.stages)
+    json["membership"]["stages"].push_back(nlohmann::json::parse(format_legacy_stage(stage)));
   json["signed_copies"] = snapshot.signed_copies;
   return dump_json(json);
 }
@@ -82,9 +91,9 @@ Result<LegacySnapshot> verify_signed_copy(std::string_view text, const DocumentS
 void merge_stage_file(LegacySnapshot stage_file, bool is_before_0_2_0, LegacySnapshot& snapshot) {
   const bool has_same_store =
       !snapshot.store_id.empty() && snapshot.store_id == stage_file.store_id;
-  std::vector<StageRecord>& stages = snapshot.membership.stages;
-  for (StageRecord& stage : stage_file.membership.stages) {
-    const auto cached = std::ranges::lower_bound(stages, stage.name, {}, &StageRecord::name);
+  std::vector<LegacyStageRecord>& stages = snapshot.stages;
+  for (LegacyStageRecord& stage : stage_file.stages) {
+    const auto cached = std::ranges::lower_bound(stages, stage.name, {}, &LegacyStageRecord::name);
     if (cached == stages.end() || cached->name != stage.name) {
       if (!has_same_store || snapshot.revision < stage_file.revision)
         stages.insert(cached, std::move(stage));
@@ -111,13 +120,14 @@ Task<Result<std::optional<LegacySnapshot>>> read_legacy_store(KeyValueStore& sto
   const auto& reads = result->reads;
   if (reads[0].empty() || reads[1].empty()) co_return std::optional<LegacySnapshot>();
   LegacySnapshot snapshot{{.store_id = reads[0][0].value, .revision = reads[1][0].revision}};
-  VOXCAST_CO_RETURN_IF_ERROR(parse_entries(reads[2], snapshot.membership.nodes));
+  VOXCAST_CO_RETURN_IF_ERROR(
+      parse_entries(reads[2], snapshot.membership.nodes, parse_membership_json<NodeRecord>));
   for (const KeyValue& entry : reads[3]) {
     const Result<std::int64_t> version = parse_json_value<std::int64_t>(entry.value);
     VOXCAST_CO_RETURN_IF_ERROR(version);
     snapshot.node_versions[entry.key.substr(node_version_prefix.size())] = *version;
   }
-  VOXCAST_CO_RETURN_IF_ERROR(parse_entries(reads[4], snapshot.membership.stages));
+  VOXCAST_CO_RETURN_IF_ERROR(parse_entries(reads[4], snapshot.stages, parse_legacy_stage));
   for (const KeyValue& entry : reads[5]) snapshot.revoked_tickets.push_back(entry.value);
   for (const KeyValue& entry : reads[6]) {
     Result<Texts> ids = parse_json_value<Texts>(entry.value);

@@ -2,6 +2,7 @@
 
 #include "cluster/key_value_store.h"
 #include "control/membership_json.h"
+#include "control/migration/legacy_stage_record.h"
 #include "security/node_signature.h"
 
 // The membership as releases up to 0.2.0 kept it: in etcd, and in each node's membership.json and
@@ -12,6 +13,7 @@ struct LegacySnapshot : MembershipSnapshot {
   std::vector<std::string> revoked_tickets;
   // Only in a node's file of 0.2.0: the snapshots that control nodes and operators have signed.
   std::vector<std::string> signed_copies;
+  std::vector<LegacyStageRecord> stages;  // In place of membership.stages.
 };
 
 // Applies the off-air states that the node had only from its peers.

@@ -11,7 +11,7 @@ using enum StageState;
 
 LegacyStageRecord make_record(StageState initial_state,
                               const std::vector<std::pair<Duration, StageState>>& changes) {
-  LegacyStageRecord record{.name = get_stage(), .state = initial_state};
+  LegacyStageRecord record{{.name = get_stage(), .state = initial_state}};
   for (const auto& [time, state] : changes) record_state_change(record, state, ClusterTime(time));
   return record;
 }
@@ -61,7 +61,7 @@ LegacyHistory make_history(const LegacyStageRecord& record) { return {{}, &recor
 class LegacyHistoryTest : public StageHistoryTest {
  protected:
   void add_estimated_change(StageState state, ClusterTime time, std::int64_t command_id) {
-    LegacyStageRecord record{.name = stage};
+    LegacyStageRecord record{{.name = stage}};
     record_estimated_change(record, state, time, command_id);
     migrate_stage_record(membership.stages[0], record);
     broadcast_membership();
@@ -308,7 +308,7 @@ TEST(LegacyHistory, TheChangeTimeOfAnEarlierReleaseOverridesNoMarkOfTheRecorder)
       Segment segment = cut_test_segments({get_stage(), 5})[0];
       if (state == Live) segment.off_air_times = {ClusterTime(5s)};
       LegacyStageRecord record{
-          .name = get_stage(), .state = state, .state_change_time = ClusterTime(1s)};
+          {.name = get_stage(), .state = state, .state_change_time = ClusterTime(1s)}};
       if (has_later_change) record_state_change(record, Hold, ClusterTime(60s));
       make_history(record).correct_off_air_times(segment);
       EXPECT_EQ(segment.is_off_air(ClusterTime(5s)), state == Live);
@@ -328,7 +328,7 @@ TEST(LegacyHistory, AnEstimatedLiveClosesTheEndedPeriodOfARestoredRecord) {
 
 TEST(LegacyHistory, TheTimeAfterAnEndOnAnEarlierReleaseIsNoGap) {
   LegacyStageRecord record{
-      .name = get_stage(), .state = Ended, .state_change_time = ClusterTime(4500ms)};
+      {.name = get_stage(), .state = Ended, .state_change_time = ClusterTime(4500ms)}};
   EXPECT_TRUE(make_history(record).remove_ended_intervals({make_range(6, 69)}).empty());
   record_state_change(record, Live, ClusterTime(60s));
   EXPECT_TRUE(make_history(record).remove_ended_intervals({make_range(6, 69)}) ==
@@ -342,7 +342,7 @@ TEST(LegacyHistory, AnEndOfAnEarlierReleaseDirectlyAfterTheStartHidesNoGap) {
 }
 
 TEST(LegacyHistory, AnEarlyEndOfAnEarlierReleaseJoinsNoShows) {
-  const LegacyHistory history = make_history({get_stage(), Ended, ClusterTime(4500ms)});
+  const LegacyHistory history = make_history({{get_stage(), Ended, ClusterTime(4500ms)}});
   const Ranges recorded_ranges = {make_range(0, 59), make_range(900, 959)};
   EXPECT_TRUE(history.derive_shows(recorded_ranges) == recorded_ranges);
 }

@@ -166,13 +166,13 @@ TEST(StageLog, ACycleOfParentsIsIgnored) {
 TEST(StageMigration, EveryCommandSupersedesTheRecordOfAnEarlierRelease) {
   StageRecord stage{.name = "main"};
   migrate_stage_record(stage,
-                       {.name = "main", .state = Hold, .state_change_time = ClusterTime(28h)});
+                       {{.name = "main", .state = Hold, .state_change_time = ClusterTime(28h)}});
   EXPECT_EQ(stage.state, Hold);
   EXPECT_EQ(unite_stage_logs(stage, make_stage({{5s, Live}})).state, Live);
 }
 
 TEST(StageMigration, CopiesMergeInAnyOrderAndOnlyOnce) {
-  LegacyStageRecord live{.name = "main", .state = Rehearsal};
+  LegacyStageRecord live{{.name = "main", .state = Rehearsal}};
   record_state_change(live, Ended, ClusterTime(1s));
   record_state_change(live, Live, ClusterTime(2s));
   LegacyStageRecord held = live;
@@ -189,7 +189,7 @@ TEST(StageMigration, CopiesMergeInAnyOrderAndOnlyOnce) {
       EXPECT_FALSE(make_migration_command(copy, get_log(stage), true));
   }
   EXPECT_EQ(make_migration_command(live, StageLog({}), false)->command.state, Ended);
-  EXPECT_FALSE(make_migration_command({.name = "main"}, StageLog({}), true));
+  EXPECT_FALSE(make_migration_command({{.name = "main"}}, StageLog({}), true));
 }
 
 }  // namespace

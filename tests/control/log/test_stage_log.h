@@ -1,6 +1,9 @@
 #pragma once
 
-#include "control/migration/legacy_stage_record.h"
+#include <algorithm>
+
+#include "control/migration/stage_migration.h"
+#include "control/stage_record.h"
 
 namespace voxcast {
 

@@ -98,8 +98,8 @@ TEST_F(LegacyImportTest, ARemovalWithoutATombstoneSurvivesARebuild) {
 TEST_F(LegacyImportTest, ADamagedCopyYieldsToTheStoreThatItWasReadFrom) {
   open_legacy_store();
   NodeDisk disk = make_disk(format_snapshot("encoder"));
-  disk.legacy_snapshot->membership.stages[1].state = StageState::Live;
-  disk.legacy_snapshot->membership.stages[1].state_change_time += 28h;
+  disk.legacy_snapshot->stages[1].state = StageState::Live;
+  disk.legacy_snapshot->stages[1].state_change_time += 28h;
   expect_records(start_node(Role::Encoder, "encoder", disk).get_membership());
   expect_stored_records();
 }
