@@ -93,6 +93,9 @@ CommandRunner add_simulate_random_command(CLI::App& command) {
   command.add_flag_callback(
       "--stage-commands", [options] { options->family = ScenarioFamily::StageCommands; },
       "Generate the scenarios of --partitions, with a hold of a stage during the partition");
+  command.add_flag_callback(
+      "--etcd-losses", [options] { options->family = ScenarioFamily::EtcdLosses; },
+      "Generate those of --stage-commands, with a second hold and losses of etcd");
   command.add_flag("--print", options->prints_scenario,
                    "Print the scenario file of --seed and exit");
   return [options] {

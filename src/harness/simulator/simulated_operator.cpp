@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration poll_interval = 50ms;
 constexpr Duration request_timeout = 1s;
+constexpr Duration repetition_delay = 2s;
 
 // Returns null for a control node, and for one that is stopped.
 const RoleProcess* find_role_process(const SimulatedNode& node) {
@@ -40,17 +41,25 @@ void SimulatedOperator::advance_command(RunTime now) {
   poll_time_ = now + poll_interval;
   const StageState state = commands_.front().state;
   if (state == StageState::Live) {
-    holds_.back().confirmed.end = std::min(holds_.back().confirmed.end, now);
+    holds_.back().issued.end = holds_.back().confirmed.end =
+        std::min(holds_.back().confirmed.end, now);
   } else if (holds_.empty() || holds_.back().interval.end <= now) {
     holds_.push_back({.interval = {now}});
   }
-  if (!is_stored_) {
+  if (!stored_time_) {
     if (!is_request_pending_) send_request(state);
-  } else if (is_applied(state)) {
-    (state == StageState::Live ? holds_.back().interval.end : holds_.back().confirmed.begin) = now;
-    commands_.pop_front();
-    is_stored_ = false;
+    return;
   }
+  HoldRecord& hold = holds_.back();
+  const auto [applied_count, other_count] = count_nodes(state);
+  RunTime& issue_time = state == StageState::Live ? hold.live_time : hold.issued.begin;
+  if (applied_count > 0) issue_time = std::min(issue_time, now);
+  if (other_count == 0) {
+    (state == StageState::Live ? hold.interval.end : hold.confirmed.begin) = now;
+    commands_.pop_front();
+  }
+  if (other_count == 0 || (applied_count == 0 && now >= *stored_time_ + repetition_delay))
+    stored_time_.reset();
 }
 
 void SimulatedOperator::send_request(StageState state) {
@@ -73,7 +82,7 @@ void SimulatedOperator::send_request(StageState state) {
     call_control_node(stage_routes::change_state, serialize_fields(request),
                       [this](const Result<std::string>& answer) {
                         is_request_pending_ = false;
-                        is_stored_ = answer.has_value();
+                        if (answer) stored_time_ = poll_time_;
                       });
   });
   machine_.update_alarm();
@@ -93,12 +102,15 @@ void SimulatedOperator::call_control_node(const char* target, std::string body,
       });
 }
 
-// A node that does not run the stage is off air.
-bool SimulatedOperator::is_applied(StageState state) const {
-  return std::ranges::all_of(cluster_.get_nodes(), [&](const auto& node) {
+std::pair<int, int> SimulatedOperator::count_nodes(StageState state) const {
+  std::pair<int, int> counts;
+  for (const auto& node : cluster_.get_nodes()) {
     const RoleProcess* process = find_role_process(*node);
-    return process == nullptr || process->find_stage_state(stage_).value_or(state) == state;
-  });
+    // A node that does not run the stage is off air.
+    if (const auto applied = process != nullptr ? process->find_stage_state(stage_) : std::nullopt)
+      ++(applied == state ? counts.first : counts.second);
+  }
+  return counts;
 }
 
 }  // namespace voxcast::simulation

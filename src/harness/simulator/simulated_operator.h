@@ -9,7 +9,8 @@ namespace voxcast::simulation {
 
 // Executes the stage_hold events of a plan, one command at a time. Like `voxcast stage`, it dates a
 // change with a node's cluster time, stores it through a control node, and waits until every
-// running encoder and relay applies it. Unlike that command, it never times out.
+// running encoder and relay applies it. Unlike that command, it never times out, and it
+// repeats a command that no node applies, as after a loss of etcd.
 class SimulatedOperator {
  public:
   SimulatedOperator(Kernel& kernel, Fabric& fabric, const SimulatedCluster& cluster);
@@ -29,7 +30,8 @@ class SimulatedOperator {
   void send_request(StageState state);
   void call_control_node(const char* target, std::string body,
                          std::function<void(Result<std::string>)> handle_answer);
-  bool is_applied(StageState state) const;
+  // Returns how many running encoders and relays apply state, and how many another one.
+  std::pair<int, int> count_nodes(StageState state) const;
 
   const SimulatedCluster& cluster_;
   Machine machine_;
@@ -40,7 +42,7 @@ class SimulatedOperator {
   RunTime poll_time_{};
   std::size_t failure_count_ = 0;  // Selects the control node.
   bool is_request_pending_ = false;
-  bool is_stored_ = false;
+  std::optional<RunTime> stored_time_;
   std::vector<HoldRecord> holds_;
 };
 

@@ -195,10 +195,23 @@ class Simulation {
     auditor_->start_final_replay(auditor_machine_.get_local_time());
     auditor_machine_.update_alarm();
     while (!auditor_->is_final_replay_finished()) advance_to(kernel_.get_time() + 1s);
+    if (operator_) fetch_stage_events();
     for (std::size_t index = 0; index < plan_.stages.size(); ++index) {
       std::ranges::copy(auditor_->get_checker().make_frame_records(
                             plan_.stages[index].name, record_.captures[index], plan_.duration),
                         std::back_inserter(record_.archived_frames));
+    }
+  }
+
+  // Without them, the run has no metrics of the export.
+  void fetch_stage_events() {
+    std::optional<bool> has_succeeded;
+    for (int attempt_count = 0; attempt_count < 10 && has_succeeded != true; ++attempt_count) {
+      has_succeeded.reset();
+      auditor_->fetch_stage_events(plan_.stages[0].name,
+                                   [&](bool result) { has_succeeded = result; });
+      auditor_machine_.update_alarm();
+      while (!has_succeeded) advance_to(kernel_.get_time() + 1s);
     }
   }
 

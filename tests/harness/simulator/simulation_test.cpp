@@ -48,6 +48,15 @@ TEST(Simulation, AHoldStopsTheFramesAndIsNoFreeze) {
   EXPECT_NEAR(simulation.get_metrics()[Metric::HeldFrameCount].value_or(0), 120, 8);
 }
 
+TEST(Simulation, AnExportOmitsAHoldAndNothingElse) {
+  SmallSimulation simulation("events = [{at_s = 2.5, duration_s = 1, kind = 'stage_hold'}]");
+  EXPECT_EQ(simulation.get_metrics()[Metric::ExportedHeldFrameCount], 0);
+  EXPECT_EQ(simulation.get_metrics()[Metric::OmittedLiveFrameCount], 0);
+  simulation.record.holds.at(0) = {.issued = {1s, 2s}, .live_time = 0s};
+  EXPECT_NEAR(simulation.get_metrics()[Metric::ExportedHeldFrameCount].value_or(0), 30, 2);
+  EXPECT_NEAR(simulation.get_metrics()[Metric::OmittedLiveFrameCount].value_or(0), 33, 8);
+}
+
 TEST(Simulation, ViewersFollowTheirPlan) {
   const SmallSimulation simulation(R"(audience.clock_offset_ms = -9000
     cohorts = [{name = 'a', join_window_s = 1, leave_window_s = 5}]

@@ -48,6 +48,15 @@ bool ArchiveAuditor::is_final_replay_finished() const {
   return final_replay_deadline_ && std::ranges::none_of(readers_, &Reader::is_final_replay);
 }
 
+void ArchiveAuditor::fetch_stage_events(const StageName& stage,
+                                        std::function<void(bool)> handle_end) {
+  client_.list_events(stage, [stage, handle_end = std::move(handle_end), this](
+                                 TimePoint, const Result<std::vector<ShowEvent>>& events) {
+    if (events) checker_.set_stage_events(stage, *events);
+    handle_end(events.has_value());
+  });
+}
+
 void ArchiveAuditor::handle_timeout(TimePoint now) {
   if (next_poll_time_ <= now) poll_reports();
   for (auto reader = readers_.begin(); reader != readers_.end();) {

@@ -28,6 +28,10 @@ class ArchiveAuditor : public StateMachine {
   // Also true if the archive stayed unavailable; the unread frames then count as mismatches.
   bool is_final_replay_finished() const;
 
+  // After the final replay. Gives the events of stage to the checker, and then calls handle_end.
+  void fetch_stage_events(const StageName& stage,
+                          std::function<void(bool has_succeeded)> handle_end);
+
   const ArchiveChecker& get_checker() const { return checker_; }
   std::uint64_t get_replayed_segment_count() const { return replayed_segment_count_; }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/log/stage_log.h"
+
 namespace voxcast {
 namespace {
 
@@ -43,6 +45,12 @@ void ArchiveChecker::check_replay(const SegmentKey& key, const Segment* segment,
                                   bool is_final_replay) {
   ReportedSegment& reported = segments_.at(key);
   reported.is_in_final_replay |= is_final_replay;
+  if (is_final_replay && segment != nullptr) {
+    reported.marks = {
+        .key = key, .off_air_times = segment->off_air_times, .stamps = segment->stamps};
+    for (const ArchivedFrame& frame : segment->frames)
+      reported.marks.audio_packets.push_back({.capture_time = get_capture_time(frame)});
+  }
   std::vector<FrameRecord> replayed_frames;
   if (segment) replayed_frames = describe_intact_frames(*segment, live_hashes_);
   for (std::size_t index = 0; index < reported.record.frames.size(); ++index) {
@@ -50,6 +58,18 @@ void ArchiveChecker::check_replay(const SegmentKey& key, const Segment* segment,
       reported.is_frame_mismatched[index] = true;
     }
   }
+}
+
+void ArchiveChecker::set_stage_events(const StageName& stage,
+                                      const std::vector<ShowEvent>& events) {
+  std::vector<StageEntry> entries;
+  for (const ShowEvent& event : events) {
+    if (event.kind == ShowEvent::Kind::Command)
+      entries.push_back(*parse_fields<StageEntry>(event.body));
+  }
+  StageRecord record{stage};
+  apply_stage_commands(record, std::move(entries));
+  histories_.emplace(stage, make_stage_timeline(stage, {events.begin(), events.end()}, &record));
 }
 
 std::vector<SegmentKey> ArchiveChecker::list_reported_keys() const {
@@ -71,6 +91,8 @@ std::vector<ArchivedFrameRecord> ArchiveChecker::make_frame_records(
   for (const CaptureRecord& capture : captures) records.push_back({.capture_time = capture.time});
   for (const auto& [key, reported] : segments_) {
     if (key.stage != stage) continue;
+    Segment marks = reported.marks;
+    if (histories_.contains(stage)) histories_.at(stage).correct_off_air_times(marks);
     for (std::size_t index = 0; index < reported.record.frames.size(); ++index) {
       const FrameRecord& frame = reported.record.frames[index];
       const bool is_mismatched =
@@ -81,6 +103,9 @@ std::vector<ArchivedFrameRecord> ArchiveChecker::make_frame_records(
         record.is_reported |= reported.report_time <= timeline_end + archive_report_grace_period;
         record.is_complete |= frame.layer_count == frame.full_layer_count;
         record.is_mismatched |= is_mismatched;
+        if (histories_.contains(stage))
+          record.is_exported =
+              record.is_exported.value_or(false) || !marks.is_off_air(frame.capture_time);
       } else if (is_mismatched) {
         records.push_back({.is_mismatched = true});
       }

@@ -3,8 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "archive/segment.h"
-#include "archive/segment_record.h"
+#include "archive/stage_history.h"
 #include "harness/scenario/check/live_stream_hashes.h"
 #include "harness/scenario/record/run_record.h"
 
@@ -26,6 +25,9 @@ class ArchiveChecker {
   // answered that it does not have it.
   void check_replay(const SegmentKey& key, const Segment* segment, bool is_final_replay);
 
+  // Makes make_frame_records() tell which frames of stage an export includes.
+  void set_stage_events(const StageName& stage, const std::vector<ShowEvent>& events);
+
   std::vector<SegmentKey> list_reported_keys() const;
   // Returns the first reported interval of the same stage after key.
   std::optional<SegmentKey> find_next_reported_key(const SegmentKey& key) const;
@@ -45,9 +47,11 @@ class ArchiveChecker {
     RunTime report_time;
     std::vector<bool> is_frame_mismatched;
     bool is_in_final_replay = false;
+    Segment marks{};  // Of the final replay, with an empty audio packet for each frame.
   };
 
   std::map<SegmentKey, ReportedSegment> segments_;
+  std::map<StageName, StageHistory> histories_;
   LiveStreamHashes live_hashes_;
 };
 

@@ -23,6 +23,28 @@ void write_archive_metrics(const RunRecord& record, const IntervalSet& windows,
   if (reported_count > 0) values[ArchivedCompleteFraction] = complete_count / reported_count;
 }
 
+void write_export_metrics(const RunRecord& record, const IntervalSet& windows,
+                          MetricValues& values) {
+  // A recorder that has missed a command to go live keeps its marks up to the end of the next
+  // second.
+  constexpr Duration max_live_delay = 2s;
+  for (const ArchivedFrameRecord& frame : record.archived_frames) {
+    const RunTime time = frame.capture_time;
+    if (!frame.is_exported || !contains_time(windows, time)) continue;
+    bool is_held = false, is_live = true;
+    for (const HoldRecord& hold : record.holds) {
+      is_held |= hold.issued.contains(time);
+      // A frame that is in flight at a hold does not reach the audience.
+      is_live &=
+          time < hold.interval.begin - max_frame_age || time - max_live_delay >= hold.live_time;
+    }
+    values[ExportedHeldFrameCount] =
+        values[ExportedHeldFrameCount].value_or(0) + (is_held && *frame.is_exported);
+    values[OmittedLiveFrameCount] =
+        values[OmittedLiveFrameCount].value_or(0) + (is_live && !*frame.is_exported);
+  }
+}
+
 void write_encoder_metrics(const RunContext& context, const IntervalSet& windows,
                            MetricValues& values) {
   std::vector<double> egress_sizes;
@@ -61,6 +83,7 @@ std::optional<double> get_memory_growth_ratio(const RunRecord& record) {
 MetricValues compute_cluster_metrics(const RunContext& context, const IntervalSet& windows) {
   MetricValues values;
   write_archive_metrics(context.record, windows, values);
+  write_export_metrics(context.record, windows, values);
   write_encoder_metrics(context, windows, values);
   values[ParticleRecall] = context.quality.get_particle_recall(
       intersect_intervals(windows, {0us, context.plan.duration}));

@@ -73,6 +73,9 @@ struct HoldRecord {
   Interval interval;  // From the start of the hold command until every node is live again.
   // From when every node is on hold until the start of the command to go live.
   Interval confirmed{infinite_run_time};
+  // From when the hold is stored and one node has it, until the start of the command to go live.
+  Interval issued{infinite_run_time};
+  RunTime live_time = infinite_run_time;  // When the same is true of the command to go live.
   bool operator==(const HoldRecord&) const = default;
 };
 
@@ -82,6 +85,8 @@ struct ArchivedFrameRecord {
   bool is_reported = false;    // Reported archived within 2 s of the end of the run.
   bool is_complete = false;    // Has every layer.
   bool is_mismatched = false;  // Reported at any time, but missing or different in a replay.
+  // Whether `replay export` includes it. Absent unless the run has a stage_hold of its stage.
+  std::optional<bool> is_exported;
   bool operator==(const ArchivedFrameRecord&) const = default;
 };
 

@@ -78,6 +78,23 @@ class PartitionFaults {
   std::vector<std::string_view> partitioned_roles_;
 };
 
+// Returns the times of the two commands.
+std::pair<double, double> add_first_hold(ScenarioDraft& draft, Interval partition, Random& random) {
+  const double start_s = to_seconds(partition.begin), end_s = to_seconds(partition.end);
+  const double hold_s = random.draw_uniform(start_s - 1.5, end_s - 1);
+  const double live_s = random.draw_uniform(std::max(hold_s, start_s) + 0.2, end_s + 2);
+  draft.add_event(hold_s, "stage_hold").set_number("duration_s", live_s - hold_s);
+  for (const char* metric :
+       {"held_frame_count", "exported_held_frame_count", "omitted_live_frame_count"})
+    draft.add_criterion("hold", metric).set_number("max", 0);
+  // Both commands may have to wait for the end of the partition, an election and a node's next
+  // poll.
+  constexpr double max_command_delay_s = 8;
+  draft.add_criterion("hold", "hold_duration_max_ms")
+      .set_number("max", 1000 * (end_s + max_command_delay_s - hold_s));
+  return {hold_s, live_s};
+}
+
 }  // namespace
 
 Interval add_partition_faults(ScenarioDraft& draft) {
@@ -94,16 +111,23 @@ Interval add_partition_faults(ScenarioDraft& draft) {
 
 void add_stage_hold(ScenarioDraft& draft, Interval partition, std::uint64_t seed) {
   Random random = Random(seed).derive_stream("stage_hold");
-  const double start_s = to_seconds(partition.begin), end_s = to_seconds(partition.end);
-  const double hold_s = random.draw_uniform(start_s - 1.5, end_s - 1);
-  const double live_s = random.draw_uniform(std::max(hold_s, start_s) + 0.2, end_s + 2);
-  draft.add_event(hold_s, "stage_hold").set_number("duration_s", live_s - hold_s);
-  draft.add_criterion("hold", "held_frame_count").set_number("max", 0);
-  // Both commands may have to wait for the end of the partition, an election and a node's next
-  // poll.
-  constexpr double max_command_delay_s = 8;
-  draft.add_criterion("hold", "hold_duration_max_ms")
-      .set_number("max", 1000 * (end_s + max_command_delay_s - hold_s));
+  add_first_hold(draft, partition, random);
+}
+
+void add_holds_and_etcd_losses(ScenarioDraft& draft, Interval partition, std::uint64_t seed) {
+  Random random = Random(seed).derive_stream("stage_hold");
+  const auto [hold_s, live_s] = add_first_hold(draft, partition, random);
+  const double second_hold_s = to_seconds(partition.end) + random.draw_uniform(2.5, 4);
+  const double second_live_s = second_hold_s + random.draw_uniform(0.2, 2);
+  draft.add_event(second_hold_s, "stage_hold")
+      .set_number("duration_s", second_live_s - second_hold_s);
+  for (const auto& times_s : {std::pair(hold_s, live_s), {second_hold_s, second_live_s}}) {
+    if (times_s.first == second_hold_s && random.draw_bernoulli(0.5)) break;
+    const double command_s = random.draw_bernoulli(0.5) ? times_s.first : times_s.second;
+    draft.add_event(command_s + random.draw_uniform(-0.5, 0.3), "disk_loss")
+        .set_name("role", "control")
+        .set_number("duration_s", random.draw_uniform(0.1, 1));
+  }
 }
 
 }  // namespace voxcast::generator

@@ -71,6 +71,7 @@ class ScenarioGenerator {
     if (family != ScenarioFamily::Mixed) {
       const Interval partition = add_partition_faults(draft_);
       if (family == ScenarioFamily::StageCommands) add_stage_hold(draft_, partition, seed);
+      if (family == ScenarioFamily::EtcdLosses) add_holds_and_etcd_losses(draft_, partition, seed);
     } else {
       is_long_ ? add_sequential_faults(draft_) : add_overlapping_faults(draft_);
     }

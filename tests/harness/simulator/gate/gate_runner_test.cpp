@@ -35,6 +35,10 @@ TEST(RandomScenarios, SlowStageCommandsDuringPartitionsKeepThePromises) {
   expect_every_run_to_pass({.generated_count = 4, .family = ScenarioFamily::StageCommands}, 4);
 }
 
+TEST(RandomScenarios, SlowStageCommandsDuringLossesOfEtcdKeepThePromises) {
+  expect_every_run_to_pass({.generated_count = 3, .family = ScenarioFamily::EtcdLosses}, 3);
+}
+
 TEST(Gate, RejectsAMissingFileAndAnEmptySelection) {
   EXPECT_FALSE(run_gate({.scenario_paths = {scenario_directory + "/absent.toml"}}));
   EXPECT_FALSE(run_gate({}));

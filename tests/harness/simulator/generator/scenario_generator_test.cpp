@@ -15,7 +15,8 @@ TEST(RandomScenarios, AreValidFilesAndCoverEveryEventKind) {
   int max_viewers_per_link = 0;
   for (std::uint64_t seed = 1; seed <= 600; ++seed) {
     for (const ScenarioFamily family :
-         {ScenarioFamily::Mixed, ScenarioFamily::Partitions, ScenarioFamily::StageCommands}) {
+         {ScenarioFamily::Mixed, ScenarioFamily::Partitions, ScenarioFamily::StageCommands,
+          ScenarioFamily::EtcdLosses}) {
       const Result<Scenario> scenario =
           parse_scenario(generate_random_scenario(seed, family), "random");
       ASSERT_TRUE(scenario) << "seed " << seed << ": " << scenario.error().message;
