@@ -1,12 +1,11 @@
 #include "archive/virtual_archive.h"
+#include "control/log/test_stage_log.h"
 
 namespace voxcast::testing_services {
 namespace {
 
 void set_stage_state(VirtualArchive& archive, StageState state) {
-  StageRecord& stage = archive.membership.stages[0];
-  stage.show.record_change(stage.state, state, archive.get_cluster_time());
-  stage.state = state;
+  append_stage_command(archive.membership.stages[0], state, archive.get_cluster_time());
   archive.broadcast_membership();
 }
 

@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "control/log/test_stage_log.h"
 #include "node/stage_rates.h"
 #include "operator/alarms.h"
 #include "operator/cluster_history.h"
 #include "operator/cluster_status.h"
+#include "operator/status_text.h"
 
 namespace voxcast {
 namespace {
@@ -126,6 +128,21 @@ TEST(ClusterStatus, TakesStagesAndStatesFromNodesWithoutQuorum) {
       make_status({{"/0/stages/0/name", "added"}, {"/0/stages/0/state", "hold"}}, false)["stages"];
   EXPECT_THAT(list_members(stages, "name"), ElementsAre("main", "added"));
   EXPECT_THAT(list_members(stages, "state"), ElementsAre("live", "hold"));
+}
+
+TEST(ClusterStatus, NamesAConflictOfHeadsUntilACommandResolvesIt) {
+  StageRecord ended{"main"}, live{"main"};
+  append_stage_command(ended, StageState::Ended, ClusterTime(10s));
+  append_stage_command(live, StageState::Live, ClusterTime(1h));
+  StageRecord stage = unite_stage_logs(ended, live);
+  const auto get_status = [&] { return summarize_cluster({stage}, nlohmann::json::array(), true); };
+  EXPECT_EQ(get_status()["stages"][0]["conflict"]["blocked"]["unix_time_seconds"], 3600);
+  EXPECT_THAT(
+      format_status_text(get_status()),
+      testing::HasSubstr(
+          "`ended` of 1970-01-01 00:00:10 UTC overrides `live` of 1970-01-01 01:00:00 UTC"));
+  append_stage_command(stage, StageState::Live, ClusterTime(2h));
+  EXPECT_TRUE(get_status()["stages"][0]["conflict"].is_null());
 }
 
 TEST(ClusterStatus, OmitsFiguresOfLastFrameDuringOutage) {
