@@ -1,5 +1,6 @@
 #include "control/log/log_peers.h"
 
+#include <deque>
 #include <list>
 
 #include "cluster/virtual_network.h"
