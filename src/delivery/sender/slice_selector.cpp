@@ -28,7 +28,7 @@ constexpr float max_budget_growth = 1.15F;
 constexpr float target_usage = 0.975F, min_usage = 0.93F;
 // Even bytes that are left over cost the relay and the network: twice as many must lower the loss
 // by about this fraction.
-constexpr float min_size_elasticity = 0.05F;
+constexpr float min_size_elasticity = 0.12F;
 constexpr float min_price = 1e-3F, max_price = 1e9F;
 constexpr float max_capacity = 1e9F;
 
