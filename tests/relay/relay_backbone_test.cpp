@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "relay/relay_cluster_fixture.h"
 
 namespace voxcast {
@@ -159,6 +161,29 @@ TEST_F(RelayBackboneTest, ShedsLayersAndRefusesOnlyNewViewersWhileItsLoopIsSatur
   wait_until_stable(6s);
   network.run_for(1s);
   EXPECT_GT(viewer.compute_mean_layer_count(), full_layer_count - 0.2);
+}
+
+TEST_F(RelayBackboneTest, ForwardsEveryLayerWhileItShedsSomeForItsOwnViewers) {
+  full_layer_count = 12;
+  start_cluster(1, 3);
+  const NodeName leaf = get_ranked_name(Role::Relay, 2);
+  TestViewer& leaf_viewer = add_viewer(leaf);
+  wait_until_stable();
+  const NodeName parent = get_parent_name(leaf);
+  TestViewer& parent_viewer = add_viewer(parent);
+  wait_until_stable();
+  // The second parent must not supply the layers.
+  for (const std::size_t index : {0, 1}) {
+    network.get_host(get_ranked_name(Role::Relay, index)).report_busy_for(150ms);
+  }
+  network.run_for(400ms);
+  const auto count_fewest_layers = [](const TestViewer& viewer) {
+    const auto frames =
+        viewer.frames | std::views::values | std::views::take(viewer.frames.size() - 1);
+    return std::ranges::min(frames, {}, &TestViewer::Frame::layer_count).layer_count;
+  };
+  EXPECT_LT(count_fewest_layers(parent_viewer), full_layer_count);
+  EXPECT_EQ(count_fewest_layers(leaf_viewer), full_layer_count);
 }
 
 TEST_F(RelayBackboneTest, TreeCarriesOnlyTheLayersThatTheEgressCanUse) {
