@@ -140,5 +140,26 @@ TEST_F(SlowParentTest, ServesOnlyRequestsWithinTheSubscription) {
   EXPECT_EQ(count_packets(SubscriptionLevel::None, UINT8_MAX), 0);
 }
 
+TEST_F(SlowParentTest, RootsWaitForAnEncoderThatOftenStallsButAtMost100Ms) {
+  for (auto& [name, behavior] : encoder_behaviors) behavior.has_audio = true;
+  const NodeName primary = get_ranked_name(Role::Encoder, 0);
+  for (const Duration stall : {35ms, 55ms, 75ms}) {
+    for (int index = 0; index < 6; ++index) {
+      network.run_for(305ms);
+      network.get_delay = [&, end_time = network.get_time() + stall](const NodeRecord& source,
+                                                                     const NodeRecord&) {
+        return source.name == primary ? std::max<Duration>(end_time - network.get_time(), 1ms)
+                                      : 1ms;
+      };
+    }
+  }
+  network.run_for(300ms);
+  EXPECT_EQ(relays[parents[0]]->get_status().stages[0].subscriber.failover_count, 0U);
+  EXPECT_EQ(count_incomplete_frames(), 0);
+  kill_node(primary);
+  network.run_for(1s);
+  EXPECT_LT(viewer->compute_max_freeze_ms(), 140);
+}
+
 }  // namespace
 }  // namespace voxcast

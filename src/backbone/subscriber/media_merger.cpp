@@ -18,6 +18,10 @@ constexpr Duration other_stream_hold_duration = 200ms;
 constexpr Duration record_lifetime = max_backbone_age + 100ms;
 // The tolerated lag follows the peaks of the actual one. Each increase is a gap between two frames.
 constexpr Duration max_tolerated_lag = 100ms, max_lag_increase = 30ms, lag_decrease = 100us;
+// The tolerated silence follows the peaks of those that ended by themselves. Stalls are
+// heavy-tailed.
+constexpr int silence_factor = 3;
+constexpr Duration silence_decrease = 20us;
 
 }  // namespace
 
@@ -68,6 +72,12 @@ std::optional<int> MediaMerger::count_prefix_layers(const FrameId& frame_id) con
 bool MediaMerger::is_active_path_overdue(TimePoint now) const { return now >= get_overdue_time(); }
 
 void MediaMerger::tolerate_lag_until(TimePoint end_time) {
+  if (tolerance_end_time_ > end_time - max_tolerated_lag) {
+    const Duration silence = end_time - tolerance_end_time_ - audio_packet_duration;
+    tolerated_silence_ =
+        std::clamp(std::max(silence_factor * silence, tolerated_silence_ - silence_decrease), 0us,
+                   max_tolerated_lag);
+  }
   tolerance_end_time_ = end_time;
   update_timeout();
 }
@@ -77,6 +87,7 @@ void MediaMerger::release_overdue_frames(TimePoint now) {
 }
 
 void MediaMerger::handle_path_change(TimePoint now) {
+  tolerance_end_time_ = TimePoint::min();
   while (get_overdue_time() != no_timeout) release_first_missing_frame(now);
 }
 
@@ -128,7 +139,7 @@ TimePoint MediaMerger::get_overdue_time() const {
   const auto missing = frames_.upper_bound(newest_active_id_.capture_time);
   if (missing == frames_.end()) return no_timeout;
   const TimePoint arrival_time = missing->second.arrival_time;
-  return std::clamp(tolerance_end_time_, arrival_time + overdue_delay,
+  return std::clamp(tolerance_end_time_ + tolerated_silence_, arrival_time + overdue_delay,
                     arrival_time + tolerated_lag_);
 }
 

@@ -39,7 +39,8 @@ class MediaMerger {
   // True if the active path has nothing as new as a frame that arrived overdue_delay ago.
   bool is_active_path_overdue(TimePoint now) const;
   // Until end_time, the active path is known to work, so a frame is overdue only if it also lags
-  // more than that path's recent ones.
+  // more than that path's recent ones. Call for each audio packet: after a silence that has ended,
+  // as on a crowded host, a longer one is tolerated too.
   void tolerate_lag_until(TimePoint end_time);
   // Releases the held frames that are overdue.
   void release_overdue_frames(TimePoint now);
@@ -74,6 +75,7 @@ class MediaMerger {
   FrameId newest_active_id_{.capture_time = ClusterTime::min()};
   std::set<std::pair<ClusterTime, std::uint32_t>> released_audio_;
   Duration tolerated_lag_ = overdue_delay;
+  Duration tolerated_silence_{};
   TimePoint tolerance_end_time_ = TimePoint::min();
   TimePoint next_timeout_ = no_timeout;
 };
