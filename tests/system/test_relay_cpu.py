@@ -41,3 +41,10 @@ def test_admitted_viewers_keep_their_detail(name: str, tmp_path: Path) -> None:
     metrics = run_scenario(name, tmp_path)
     assert metrics["admitted_fraction"] > 0.1
     assert metrics["admitted_good_second_fraction"] > 0.5
+
+
+@pytest.mark.cores(8)
+def test_children_of_stalled_relays_keep_their_detail(tmp_path: Path) -> None:
+    metrics = run_scenario("stalled_parents", tmp_path)
+    assert metrics["admitted_fraction"] == 1
+    assert metrics["good_second_fraction"] > 0.8
