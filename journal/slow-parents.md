@@ -93,3 +93,17 @@ An encoder without such a history is still left after 40 ms.
 The bad seconds vary as much between sets of seeds as between these rows. The third row lost because jitter of the rigs' audio alone would then delay the failover after a crash. The last
 row tested a wrong guess: that most switches came from changes of stream, while the two roots of a region followed different encoders.
 
+## Viewers on a slow relay
+
+A viewer cannot tell its relay's delay or loss from its access link's, and a standby carries no frames to compare. So each relay measures itself, and a viewer compares the reports of one region.
+The loss is the lower quartile among the relay's streams, which access links rarely share.
+
+Simulated for 50 s with 12 relays, four of which stall for 30 to 50% of the time, and 96 viewers; two seeds:
+
+| | Viewers that moved once; twice | Mean peak age in the second half, ms | Good seconds, % |
+|---|---|---|---|
+| Without the rule | 0, 0; 0, 0 | 120, 124 | 99.66, 99.55 |
+| With it | 26, 25; 1, 0 | 110, 113 | 99.69, 99.55 |
+
+When every relay stalls for 4 to 36%, 2 of 160 viewers moved in 30 s, so the rule gains nothing on `crowded_hosts`.
+The simulator has no loss at a single relay, so only unit tests cover that part.
