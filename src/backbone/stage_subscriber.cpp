@@ -58,9 +58,7 @@ StageSubscriber::~StageSubscriber() = default;
 void StageSubscriber::set_membership(TimePoint now, const Membership& membership) {
   const StageRecord* stage = find_stage(membership, request_.stage);
   if (stage == nullptr) return;
-  request_.stage_state = get_state_version(*stage);
-  frame_interval_ = from_seconds(1 / stage->frame_rate_hz);
-  merger_.set_frame_interval(frame_interval_);
+  set_stage_record(now, *stage);
   // A node whose own registration has lapsed keeps its last candidates.
   const NodeRecord* self = find_node(membership, node_name_);
   if (self == nullptr) return;
@@ -69,6 +67,12 @@ void StageSubscriber::set_membership(TimePoint now, const Membership& membership
   ranker_.set_parents(candidates_.size() < parent_count
                           ? std::array<NodeName, parent_count>{}
                           : std::array{candidates_[0].name, candidates_[1].name});
+}
+
+void StageSubscriber::set_stage_record(TimePoint now, const StageRecord& stage) {
+  request_.stage_state = get_state_version(stage);
+  frame_interval_ = from_seconds(1 / stage.frame_rate_hz);
+  merger_.set_frame_interval(frame_interval_);
   next_update_time_ = now;
 }
 

@@ -33,13 +33,14 @@ class StageSubscriber : public StateMachine {
   ~StageSubscriber() override;
 
   void set_membership(TimePoint now, const Membership& membership);
+  // Suffices if the nodes and the names of the stages are those of the last membership.
+  void set_stage_record(TimePoint now, const StageRecord& stage);
   // The initial level is AllLayers.
   void set_level(TimePoint now, SubscriptionLevel level);
   void set_layer_limit(TimePoint now, int layer_limit);
   // A node with CPU for no more than the base layer drops its second path, and waits longer.
   void set_cpu_starved(TimePoint now, bool is_cpu_starved);
 
-  bool has_connection(ConnectionId connection) const { return find_link(connection) != nullptr; }
   bool handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer);
   bool handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
   bool handle_closed(TimePoint now, ConnectionId connection);

@@ -57,6 +57,9 @@ RelayBackbone::RelayBackbone(Transport& transport, AdmissionBudget& budget,
 void RelayBackbone::set_membership(TimePoint now, const Membership& membership) {
   if (membership_ && *membership_ == membership) return;
   const bool have_nodes_changed = !membership_ || membership_->nodes != membership.nodes;
+  const bool has_topology_changed =
+      have_nodes_changed || !std::ranges::equal(membership_->stages, membership.stages, {},
+                                                &StageRecord::name, &StageRecord::name);
   membership_ = std::make_shared<const Membership>(membership);
   if (have_nodes_changed) {
     timebase_.set_membership(now, membership);
@@ -70,7 +73,11 @@ void RelayBackbone::set_membership(TimePoint now, const Membership& membership) 
     Stage& stage = stages_[record.name];
     if (!stage.subscriber) stage = make_stage(now, record.name);
     stage.base_layer_cap_mbps = record.base_layer_cap_mbps;
-    stage.subscriber->set_membership(now, membership);
+    if (has_topology_changed) {
+      stage.subscriber->set_membership(now, membership);
+    } else {
+      stage.subscriber->set_stage_record(now, record);
+    }
   }
   load_update_time_ = now;
   propagate_state(now);

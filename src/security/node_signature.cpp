@@ -14,7 +14,7 @@ std::string make_signed_message(std::string_view text) {
   return std::string("Voxcast document\n").append(text);
 }
 
-// Keeps the certificates that it has parsed, which takes longer than to verify their signatures.
+// Keeps the certificates that it has parsed and verified, which takes longer than a document does.
 class DocumentVerifier {
  public:
   explicit DocumentVerifier(const std::string& ca_certificate_pem)
@@ -23,12 +23,14 @@ class DocumentVerifier {
 
   Result<CertificateIdentity> verify_text(std::string_view text, std::string_view signature) {
     const std::lock_guard lock(mutex_);
-    const Signer* signer = find_or_parse_signer(signature);
+    Signer* signer = find_or_parse_signer(signature);
     if (signer == nullptr)
       return make_openssl_error(ErrorCode::InvalidInput, "the signature has no certificate");
     VOXCAST_RETURN_IF_ERROR(authority_status_);
     X509& certificate = *signer->certificate;
-    VOXCAST_RETURN_IF_ERROR(verify_signature_and_expiry(certificate, nullptr, *authorities_));
+    if (!signer->is_verified || X509_cmp_current_time(X509_get0_notAfter(&certificate)) <= 0)
+      VOXCAST_RETURN_IF_ERROR(verify_signature_and_expiry(certificate, nullptr, *authorities_));
+    signer->is_verified = true;
 
     const ByteSpan der = as_byte_span(signature.substr(signer->der.size()));
     const std::string message = make_signed_message(text);
@@ -48,10 +50,11 @@ class DocumentVerifier {
   struct Signer {
     std::string der;
     CertificatePointer certificate;
+    bool is_verified = false;  // Against the authorities.
   };
 
-  const Signer* find_or_parse_signer(std::string_view signature) {
-    for (const Signer& signer : signers_) {
+  Signer* find_or_parse_signer(std::string_view signature) {
+    for (Signer& signer : signers_) {
       if (signature.starts_with(signer.der)) return &signer;
     }
     const ByteSpan bytes = as_byte_span(signature);
