@@ -113,10 +113,15 @@ void MembershipFollower::publish_membership() {
   update_membership();
   options_.handle_change();
   if (std::exchange(is_coalescing_, true)) return;
-  timer_.start_timer(compute_node_change_interval(membership_), [this](TimePoint, const Error&) {
-    is_coalescing_ = false;
-    if (has_unpublished_nodes_) publish_membership();
-  });
+  // Each change also moves connections, whose handshakes would overload a cluster that is starting.
+  // A lasting series of changes therefore lengthens the interval, up to eight times.
+  const Duration interval = compute_node_change_interval(membership_);
+  timer_.start_timer(64 * interval, [this](TimePoint, const Error&) { --recent_change_count_; });
+  timer_.start_timer(std::min(++recent_change_count_, 8) * interval,
+                     [this](TimePoint, const Error&) {
+                       is_coalescing_ = false;
+                       if (has_unpublished_nodes_) publish_membership();
+                     });
 }
 
 void MembershipFollower::update_membership() {

@@ -93,6 +93,7 @@ class MembershipFollower : public StateMachine {
   Membership membership_;
   bool is_confirmed_ = false;
   bool is_coalescing_ = false, has_unpublished_nodes_ = false;
+  int recent_change_count_ = 0;
   std::optional<std::uint64_t> import_digest_;  // The log's, at the last import.
   bool has_refused_records_ = false;
   std::vector<std::weak_ptr<Waiter>> waiters_;

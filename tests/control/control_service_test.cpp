@@ -26,6 +26,23 @@ TEST_F(ControlServiceTest, ANodeRegistersAndFollowsChanges) {
   EXPECT_EQ(send_request(control_routes::remove_node, "configured")->status, 404);
 }
 
+TEST_F(ControlServiceTest, ALargeClusterAppliesASeriesOfJoinsInFewStepsButAStageAtOnce) {
+  for (int index = 0; index < 1000; ++index)
+    configuration.nodes.push_back({.name = "relay-" + std::to_string(index), .address = {"a", 1}});
+  rebuild_store();
+  const MembershipFollower& relay = start_node(Role::Relay, "relay");
+  int change_count = 0;
+  handle_change = [&] { ++change_count; };
+  for (RunId run = 1; run <= 100; ++run) {
+    const NodeRecord node{.name = "added-" + std::to_string(run), .address = {"a", 1}};
+    store_batches(sign_run(run, {make_node_command(get_stored_log(), node, min_command_time)}));
+  }
+  EXPECT_LE(change_count, 7);
+  store_batches(
+      sign_run(101, {make_settings_command(get_stored_log(), {"side"}, min_command_time)}));
+  EXPECT_TRUE(relay.get_membership() == get_stored());
+}
+
 TEST_F(ControlServiceTest, RefusesInvalidRevocations) {
   const std::string target = control_routes::revoke_tickets;
   EXPECT_EQ(send_node_request(Role::Rig, "rig", target, serialize_fields(make_revocations(1))),
