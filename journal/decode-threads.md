@@ -37,6 +37,17 @@ Not built:
 
 One thread takes the same path, and always writes from its own cache.
 
+### With bitstream version 3
+Slices start at layer 2, so the serial part falls to 0.2 ms with warm caches. The trio has nine slices of 22,000 to 44,000 voxels, whose best schedule is 2.9 times one thread. Alternating runs on the idle machine, in ms:
+
+| | 1 thread | 3 threads | Ratio | Against Draco |
+|---|---|---|---|---|
+| Version 2 (`172b370d`) | 9.63, 9.59, 9.85 | 4.54, 5.33, 5.69 | 2.12, 1.80, 1.73 | 8.2, 7.0, 6.6 |
+| Version 3 (`896798b9`) | 9.50, 9.96, 9.48 | 4.54, 4.78, 4.45 | 2.09, 2.08, 2.13 | 8.2, 8.6, 8.3 |
+
+I expected 2.6. In a loop without pauses, the fastest frames do take 3.8 ms against 10.6. A real frame follows a pause, in the benchmark that of its encoding. A trace on a shared machine then shows 0.5 to 0.6 ms for the trunk on cold caches, and 0.12 ms
+until the first worker runs. That explains 3.8 ms. The rest is probably the workers' cold caches; it was not traced on the idle machine.
+
 ## Rungs without slices
 I expected these to be too quick to matter. They take 7.4 ms, since they are upsampled to as many points as the top rung. Had only
 slices gained, a viewer whose link dropped would have planned its upsampling with a decoding rate that was twice too high.

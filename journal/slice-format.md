@@ -1,6 +1,6 @@
 # Bitstream version 3: slices and tiles
 
-This is a specification. Nothing emits it yet. [slice-design](slice-design.md), [tile-design](tile-design.md) and
+This is the specification that preceded the product. [slices-in-the-codec](slices-in-the-codec.md) lists where the codec differs. [slice-design](slice-design.md), [tile-design](tile-design.md) and
 [repeated-cells](repeated-cells.md) have the measurements, and [slice-plan](slice-plan.md) the steps. What was not measured is marked.
 
 ## The concept

@@ -11,6 +11,8 @@ and optional upsampling depths in `FrameUnits`. Search for `0xffff`, `1U <<` and
 `archive/form_selector.h` and `harness`. Versions 1 and 2 must keep their own limit of 16, and `compute_unit_checksum` its 32-bit fields.
 
 ## A. Codec
+This track is done; see [slices-in-the-codec](slices-in-the-codec.md). `benchmarks/slices` is gone, and commit `56fe1517` has it.
+
 | | Step | Files | Check |
 |---|---|---|---|
 | A1 | Slice from layer 2 on; still version 2. Give a frame at least three slices from 60,000 voxels | `codec/encoder/ladder_plan.cpp`, `fine_layer_encoder.cpp`, `frame_encoder.cpp`; `ViewFilter` until B2 deletes it | `rate_distortion --live`; one thread no slower |
