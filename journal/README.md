@@ -30,6 +30,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [ticket-lifetime](ticket-lifetime.md) | Expiry, revocation, and a hold across a partition |
 | [calibration-verdict](calibration-verdict.md) | Reporting wrong poses, units and empty cameras without a majority |
 | [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
+| [stage-commands](stage-commands.md) | Stamps, the times of commands, and the migration of stage histories |
 | [command-log-replication](command-log-replication.md) | How the log is stored, exchanged, bounded and confirmed |
 | [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [archive-commit](archive-commit.md) | Choosing one of three recordings, and making it durable |
@@ -120,7 +121,6 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [first-use](first-use.md) | The package under systemd, and caveats that were bugs |
 | [design-review](design-review.md) | The code reviews, and a verdict on each changed test |
 | [review-first-changes](review-first-changes.md) | A review of the time service, handshakes, exports and command log, and of the changed tests |
-| [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
 | [relay-enrollment](relay-enrollment.md) | Join tokens, an issuer for relays only, and the start of 200 relays |
 | [encoder-scaling](encoder-scaling.md) | The encoder's roofline, and two busy encoders on one machine |
 | [show-address](show-address.md) | One name for all relays |
@@ -131,7 +131,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 
 | Entry | Subject |
 |---|---|
-| [bug-added-stage-has-no-boundary](bug-added-stage-has-no-boundary.md) | An expired ticket played a stage that was added on air (T29-2, narrowed) |
+| [bug-added-stage-has-no-boundary](bug-added-stage-has-no-boundary.md) | An expired ticket played a stage that was added on air (T29-2) |
 | [bug-addition-ends-restored-show](bug-addition-ends-restored-show.md) | `stage add` on a rebuilt etcd denied a restored show's viewers (T32-4) |
 | [bug-anonymous-cpu](bug-anonymous-cpu.md) | TLS hellos below the rate limit saturated a relay (ACCESS-10) |
 | [bug-apostrophe-in-stage-name](bug-apostrophe-in-stage-name.md) | An apostrophe in a stage name gave invalid TOML (T20-7) |
@@ -226,7 +226,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-lasting-delay](bug-lasting-delay.md) | A lasting delay moved a running node's clock |
 | [bug-late-admission-enters-next-show](bug-late-admission-enters-next-show.md) | A ticket admitted after the venue stopped entered the next show (T11-2) |
 | [bug-late-cameras](bug-late-cameras.md) | Cameras that started after the sound left no reported loss |
-| [bug-later-peer-hold-erased](bug-later-peer-hold-erased.md) | An estimated `live` erased a later hold from a peer (T22-3, open) |
+| [bug-later-peer-hold-erased](bug-later-peer-hold-erased.md) | An estimated `live` erased a later hold from a peer (T22-3) |
 | [bug-layer-limit-reference](bug-layer-limit-reference.md) | `decode --layers` failed on a valid file (FILE-2) |
 | [bug-lens-wraparound](bug-lens-wraparound.md) | A distorted lens folded other objects over the performer |
 | [bug-limits-without-etcd](bug-limits-without-etcd.md) | Limits of a show that continues without etcd (S2, S9, W5, L7) |
@@ -278,7 +278,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-pcm-partial-frame](bug-pcm-partial-frame.md) | A cut PCM writer turned the sound into noise |
 | [bug-pcm-slow-link](bug-pcm-slow-link.md) | A PCM feed that slowed down stayed seconds late (T8-2) |
 | [bug-peer-address-at-restart](bug-peer-address-at-restart.md) | A member that resumed kept its old peer address (OPERATOR-12) |
-| [bug-peer-hold-not-restored](bug-peer-hold-not-restored.md) | A hold from a peer did not reach a rebuilt etcd (T22-4, open) |
+| [bug-peer-hold-not-restored](bug-peer-hold-not-restored.md) | A hold from a peer did not reach a rebuilt etcd (T22-4) |
 | [bug-peer-state-erases-command](bug-peer-state-erases-command.md) | An old peer state erased a later stage command (T32-1) |
 | [bug-peer-state-version-unsigned](bug-peer-state-version-unsigned.md) | A relay's key could undo a stage command (T32-3) |
 | [bug-placeholder-points](bug-placeholder-points.md) | Invalid pixels shrank a recording |
@@ -297,7 +297,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [bug-rebuilt-etcd](bug-rebuilt-etcd.md) | A rebuilt etcd forgot or revived records (OPERATOR-3, 4, 5, 8, 20, 21, ARCHIVE-12, 18, ACCESS-13) |
 | [bug-reconnections-starve-archive](bug-reconnections-starve-archive.md) | Reconnections took all of the archive's CPU time |
 | [bug-recording-after-end](bug-recording-after-end.md) | A restarted encoder adds a false gap to a finished show (T5-6) |
-| [bug-recording-after-estimated-end](bug-recording-after-estimated-end.md) | A second recorded after an estimated end adds a false gap (T5-6, open) |
+| [bug-recording-after-estimated-end](bug-recording-after-estimated-end.md) | A second recorded after an estimated end adds a false gap (T5-6) |
 | [bug-recover-ignores-full-disks](bug-recover-ignores-full-disks.md) | `--recover` discarded newer data on full disks (RECOVER-1) |
 | [bug-recovery-counts-total-outage](bug-recovery-counts-total-outage.md) | T11: the recovery metric counted a pause of all relays |
 | [bug-recovery-drops-last-entry](bug-recovery-drops-last-entry.md) | A recovery of etcd after a crash drops the last confirmed commit (T33-2) |

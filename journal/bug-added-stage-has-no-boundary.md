@@ -1,4 +1,4 @@
-# An expired ticket played a stage that was added on air (T29-2, narrowed)
+# An expired ticket played a stage that was added on air (T29-2)
 
 - **Found by:** An independent tester (a model), in plain use.
 - **Symptom:** A viewer whose `"*"` ticket had expired could switch to a stage that was added afterwards with `initial_state = "live"`.
@@ -10,3 +10,5 @@
   A stage that an earlier release added has no boundary until its next show.
 - **Tests:** `AddingAStageStartsAShow` failed without the fix. `AddingAStageEndsNoRestoredShowThatLacksABoundary` guards the restore.
   `AStageNeverStepsBackAndAnEncoderRestoresIt` compared a whole record with the empty boundary, and now expects the new one.
+
+**Since then,** [stage commands](stage-commands.md) have replaced this code, and closed the rest of this bug.

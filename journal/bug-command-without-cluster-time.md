@@ -11,3 +11,5 @@
 - **Cost:** One request a second from each encoder. If etcd was down or lost since the last capture, the time is still too early.
 - **Tests:** `TheClusterTimeFollowsTheEncodersReportsAndStopsAfterTheLast`, `test_a_command_while_no_node_runs_takes_effect_after_the_last_capture`.
 - **Expected failure:** `TheEstimatedTimeFollowsTheLastCaptureAfterAnOutageOrLossOfTheStore`.
+
+**Since then,** [stage commands](stage-commands.md) have replaced this code, and closed the rest of this bug.

@@ -13,3 +13,5 @@
   only an encoder's does. The `rehearsal` case of `AddingAStageEndsNoShowThatARelayRestores` is an expected failure.
 - **Tests:** `AnInitialOffAirStateDoesNotUndoALiveStateFromBeforeARebuild` and `AnInitialRehearsalDoesNotEndAShowFromBeforeARebuild` failed without
   the fix. `AddingAnOffAirStageOutranksItsRemovalBeforeARebuild` guards the removal.
+
+**Since then,** [stage commands](stage-commands.md) have replaced this code, and closed the rest of this bug.

@@ -1,4 +1,4 @@
-# An estimated `live` erased a later hold from a peer (T22-3, open)
+# An estimated `live` erased a later hold from a peer (T22-3)
 
 - **Found by:** A reader (a model) of [the fix of T22-3](bug-unsaved-peer-hold.md), as a lead. The developer (a model) reproduced it.
 - **Symptom:** `stage live` and then `stage hold` ran while no node had the cluster time. A relay that read only the first from etcd, and got the hold
@@ -9,3 +9,5 @@
   The order in which a node receives two states is not that of their commands, so [an old state outlasted a later command](bug-peer-state-erases-command.md).
   The comparison was removed.
 - **Test:** `AHoldFromAPeerOutlastsAnEstimatedLiveStateThatTheNodeAlreadyHad` is an expected failure.
+
+**Since then,** [stage commands](stage-commands.md) have replaced this code, and closed the rest of this bug.

@@ -1,4 +1,4 @@
-# A hold from a peer did not reach a rebuilt etcd (T22-4, open)
+# A hold from a peer did not reach a rebuilt etcd (T22-4)
 
 - **Found by:** An independent tester (a model) of [the fix that saves such a hold](bug-unsaved-peer-hold.md).
 - **Symptom:** The only disk that outlasted a loss of etcd had the hold from a peer. The stage stayed off air, but `export` wrote the held frames.
@@ -13,3 +13,5 @@
 - **Left to try:** Sign the command version and the accuracy together with the state.
 - **Tests:** `AHoldFromAPeerReachesARebuiltStore`, `AHoldFromAPeerReachesTheHistoryBeforeALaterCommand` and
   `AFinishedHoldFromAPeerIsNoLiveTimeInARebuiltStore` are expected failures.
+
+**Since then,** [stage commands](stage-commands.md) have replaced this code, and closed the rest of this bug.

@@ -1,4 +1,4 @@
-# A second recorded after an estimated end adds a false gap (T5-6, open)
+# A second recorded after an estimated end adds a false gap (T5-6)
 
 - **Found by:** The developer (a model) of [the fix for estimated ends](bug-undated-show-limits.md), in one run of a script.
 - **Symptom:** A starting encoder recorded a second under its cached `live`, so 21 s of downtime became a gap.
@@ -10,3 +10,5 @@
   Seconds 20 to 39 are a real gap in the second history, so a rule that uses the command's wall time, or the length of the last recording, replaces
   a false gap with a hidden one. An encoder that records nothing until etcd answers would lose every show that it starts without etcd.
 - **Test:** `ASecondThatIsRecordedAfterAnEstimatedEndAddsNoGap` is an expected failure.
+
+**Since then,** [stage commands](stage-commands.md) have replaced this code, and closed the rest of this bug for new recordings.

@@ -1,4 +1,4 @@
-# A stalled `stage live` starts its show with a gap (T29-8, open)
+# A stalled `stage live` starts its show with a gap (T29-8)
 
 - **Found by:** An independent tester (a model) of the archive.
 - **Symptom:** One control node was paused for 5 s, about 60 ms after the start of a `stage live` that followed `ended`. The show's first frame came 3.4 s after the command.
@@ -11,3 +11,5 @@
 - **Possible fix:** Let the command send the signed state to the encoders once it is stored, and move the show's start if the commit was slow.
   That changes the order of stage commands, on which holds depend, and there was no time to test it.
 - **Test:** `AShowDoesNotStartLongBeforeItsCommandIsStored` is an expected failure. It covers the stalled commit, not the stalled poll.
+
+**Since then,** [stage commands](stage-commands.md) have replaced this code, and closed the rest of this bug.

@@ -1,7 +1,7 @@
 # The command log: order by parents, not by clocks
 
-**Status.** `src/control/log` has the log, the stage's fold and the on-air rule, with their property tests. No node uses it yet. The last section
-is the plan for that.
+**Status.** This entry describes the prototype. Every node now uses the log: see [its replication](command-log-replication.md), and
+[stage commands](stage-commands.md), which replaced the stamps and cutoffs below.
 
 **Problem.** Stage records are mutable, and merge by five times and versions. Each fix added a rule, 12 of the last 33 bugs were regressions,
 and a hold can still leak. Every change also sends the whole membership to every node: 274 MB for one `stage hold` at 1,000 relays.
@@ -79,16 +79,5 @@ busy machine. "Before" is from real processes.
 
 About 450 of the 546 B are the signer's certificate. The time hardly depends on the log's size, and is nearly all `verify_document()`, which parses the CA and that
 certificate in each call. Remembering the key of each run should remove most of both. The first download must not run on a media thread.
-
-## Steps to production
-
-1. Control nodes store batches in etcd, one key for each, and nodes append them to a file. Both sides of each backbone connection exchange summaries, and push what is new.
-   Page large batches. Revocations move first, which deletes `revocation_transfer`, `revocation_catch_up` and `chunk_index`.
-2. Node records and stage settings follow. For these, the head with the later wall time wins. `Membership` becomes a view of the heads, updated by change.
-   That deletes `snapshot_copies`, `signed_snapshot`, the restore routes and most of `membership_store`.
-3. Stage states. The payload gains the show's id, which resume tokens then hold. An initial state is a stamp that every command supersedes. An encoder
-   stamps by capture time, since a frame that was captured during a hold can be encoded after the `live`.
-4. The archive stores the stamp in each segment, and all stage commands in the manifest, since checkpoints drop the superseded ones.
-5. One migration runs today's `StageHistory`, and stores explicit on-air ranges for the segments without stamps.
 
 A signer's certificate must be current, so a control node writes a checkpoint after each renewal. A node does not verify its own disk again.
