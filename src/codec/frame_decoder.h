@@ -6,6 +6,7 @@
 
 #include "codec/encoded_frame.h"
 #include "codec/executor.h"
+#include "codec/frame_parts.h"
 #include "codec/frame_units.h"
 #include "codec/limits.h"
 #include "core/points.h"
@@ -22,6 +23,8 @@ inline constexpr int max_decode_thread_count = 6;
 class FrameDecoder {
  public:
   FrameDecoder();
+  // For decode_part only. part.count is at most max_decode_thread_count.
+  explicit FrameDecoder(FramePart part);
   FrameDecoder(FrameDecoder&&) noexcept;
   FrameDecoder& operator=(FrameDecoder&&) noexcept;
   ~FrameDecoder();
@@ -38,6 +41,10 @@ class FrameDecoder {
 
   // The same, resizing output to the point count.
   Status decode(const FrameUnits& frame, PointCloud& output, const Executor& executor = {});
+
+  // Decodes this decoder's part; see codec/frame_parts.h. The decoders of all parts must get the
+  // same frames. One may succeed where another fails.
+  Status decode_part(const FrameUnits& frame, DecodedPart& output);
 
   // The frame decoded last; no slices before the first.
   const DecodedUnits& get_reference() const;

@@ -14,7 +14,8 @@ interface CoreExports {
   clearAudio(): void;
   pullAudio(playoutPositionMs: number, output: Pointer, sampleCount: number): void;
 
-  decodeFrame(job: Pointer, size: number): 0 | 1;
+  decodePart(job: Pointer, size: number, partIndex: number, partCount: number): 0 | 1;
+  mergeParts(runs: Pointer, size: number): 0 | 1;
 
   startClient(
     origin: Pointer,

@@ -71,7 +71,8 @@ export interface JoinOptions {
 export interface StartCommand extends JoinOptions {
   type: "start";
   module: WebAssembly.Module;
-  decoderPort: MessagePort;
+  /** One for each part of a frame. */
+  decoderPorts: MessagePort[];
   /** The page's readWallClockOffsetMs(). */
   wallClockOffsetMs: number;
   /** Takes each PeerRequest. Absent in a browser without WebRTC. */
@@ -88,10 +89,12 @@ export type PeerEvent =
   | { type: "peerRefused"; id: number; retryDelayMs: number }
   | { type: "peerFailed"; id: number };
 
-/** The decoder's worker answers each DecodeRequest on port with a DecodeResult. */
+/** A decoder's worker answers each DecodeRequest on port with a DecodeResult. */
 export interface DecoderSetup {
   module: WebAssembly.Module;
   port: MessagePort;
+  partIndex: number;
+  partCount: number;
 }
 
 export interface DecodeRequest {
@@ -102,6 +105,8 @@ export interface DecodeRequest {
 
 export interface DecodeResult {
   hasSucceeded: boolean;
+  /** The C++ PointRuns that describe points. */
+  runs: Uint8Array;
   points: DecodedPoints;
 }
 

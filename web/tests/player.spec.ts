@@ -65,12 +65,12 @@ test("the example shows a moving picture with sound on another origin", async ({
 });
 
 /** Opens the example with its player and the latest point count as global variables. */
-async function openProbedExample(page: Page) {
+async function openProbedExample(page: Page, extraOptions = "") {
   const probe = `window.player = player;
     player.addEventListener("frame", ({ frame }) => (window.pointCount = frame.pointCount));
     $&`;
   const example = readFileSync(join(siteDirectory, "index.html"), "utf8");
-  writeFileSync(join(siteDirectory, "probe.html"), example.replace("const scene =", probe));
+  writeFileSync(join(siteDirectory, "probe.html"), example.replace("const scene =", probe).replace("joinShow({", `$&${extraOptions}`));
   await page.goto(
     `${site.resolvedUrls?.local[0]}probe.html#${new URLSearchParams(getShowOptions())}`,
   );
@@ -107,6 +107,22 @@ test("the picture is the same with a logarithmic depth buffer, and linear in a r
   expect(direct).toBeGreaterThan(1000);
   expect.soft(logarithmic / direct).toBeCloseTo(1, 1);
   expect.soft(Math.abs(linear / direct - 1)).toBeLessThan(0.15);
+});
+
+for (const threadCount of [1, 4]) {
+  test(`plays with decodeThreadCount ${threadCount}`, async ({ page }) => {
+    await openProbedExample(page, `decodeThreadCount: ${threadCount},`);
+    expect(page.workers()).toHaveLength(1 + threadCount);
+  });
+}
+
+test("joinShow rejects decodeThreadCount 0 and starts no worker", async ({ page }) => {
+  await openProbedExample(page, "decodeThreadCount: 1,");
+  const options = JSON.stringify({ ...getShowOptions(), decodeThreadCount: 0 });
+  await expect(
+    page.evaluate(`import("voxcast-player").then(({ joinShow }) => joinShow(${options}))`),
+  ).rejects.toThrow("decodeThreadCount 0 is not a positive integer");
+  expect(page.workers()).toHaveLength(2);
 });
 
 test("dispose() right after the first setVolume() reports no error", async ({ page }) => {

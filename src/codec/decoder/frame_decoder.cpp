@@ -70,21 +70,34 @@ StreamReference find_reference(std::span<const StreamReference> references, Stre
 
 }  // namespace
 
+Status VersionDecoder::decode_part(const FrameUnits& frame, FramePart part, DecodedPart& output) {
+  if (part.index > 0) return {};
+  output.points.resize(std::max(output.points.size(), get_max_point_count(frame)));
+  std::span<Point> remaining = output.points;
+  VOXCAST_RETURN_IF_ERROR(decode(frame, remaining, {}));
+  output.runs.push_back(
+      {.point_count = static_cast<std::uint32_t>(output.points.size() - remaining.size())});
+  return {};
+}
+
 class FrameDecoder::Implementation {
  public:
-  Result<std::size_t> decode(const FrameUnits& frame, std::span<Point> output,
-                             const Executor& executor) {
+  explicit Implementation(FramePart part) : part_(part) {}
+
+  FramePart get_part() const { return part_; }
+
+  // Checks frame, calls decode(VersionDecoder&), and makes frame the reference if that succeeds.
+  Status decode_frame(const FrameUnits& frame, auto decode) {
     const Result<StreamReference> reference = check_units(frame, reference_);
     VOXCAST_RETURN_IF_ERROR(reference);
     const int version = reference->version;
     VOXCAST_RETURN_IF_ERROR(check_tiles(frame.tiles, version));
     std::unique_ptr<VersionDecoder>& decoder = decoders_[version > 1];
     if (!decoder) decoder = version == 1 ? make_version1_decoder() : make_sliced_decoder();
-    std::span<Point> remaining = output.first(std::min(output.size(), max_frame_point_count));
-    VOXCAST_RETURN_IF_ERROR(decoder->decode(frame, remaining, executor));
+    VOXCAST_RETURN_IF_ERROR(decode(*decoder));
     reference_ = *reference;
     tile_references_.swap(new_tile_references_);
-    return static_cast<std::size_t>(remaining.data() - output.data());
+    return {};
   }
 
   const DecodedUnits& get_reference() const { return reference_.units; }
@@ -117,19 +130,33 @@ class FrameDecoder::Implementation {
     return {};
   }
 
+  FramePart part_;
   std::array<std::unique_ptr<VersionDecoder>, 2> decoders_;
   StreamReference reference_;
   std::vector<StreamReference> tile_references_, new_tile_references_;
 };
 
-FrameDecoder::FrameDecoder() : implementation_(std::make_unique<Implementation>()) {}
+FrameDecoder::FrameDecoder() : FrameDecoder(FramePart()) {}
+FrameDecoder::FrameDecoder(FramePart part)
+    : implementation_(std::make_unique<Implementation>(part)) {}
 FrameDecoder::FrameDecoder(FrameDecoder&&) noexcept = default;
 FrameDecoder& FrameDecoder::operator=(FrameDecoder&&) noexcept = default;
 FrameDecoder::~FrameDecoder() = default;
 
 Result<std::size_t> FrameDecoder::decode(const FrameUnits& frame, std::span<Point> output,
                                          const Executor& executor) {
-  return implementation_->decode(frame, output, executor.limit_threads(max_decode_thread_count, 1));
+  std::span<Point> remaining = output.first(std::min(output.size(), max_frame_point_count));
+  VOXCAST_RETURN_IF_ERROR(implementation_->decode_frame(frame, [&](VersionDecoder& decoder) {
+    return decoder.decode(frame, remaining, executor.limit_threads(max_decode_thread_count, 1));
+  }));
+  return static_cast<std::size_t>(remaining.data() - output.data());
+}
+
+Status FrameDecoder::decode_part(const FrameUnits& frame, DecodedPart& output) {
+  output.runs.clear();
+  return implementation_->decode_frame(frame, [&](VersionDecoder& decoder) {
+    return decoder.decode_part(frame, implementation_->get_part(), output);
+  });
 }
 
 Status FrameDecoder::decode(const FrameUnits& frame, PointCloud& output, const Executor& executor) {

@@ -1,9 +1,11 @@
 #include <algorithm>
 #include <memory>
 #include <numeric>
+#include <tuple>
 #include <utility>
 #include <vector>
 
+#include "codec/decoder/part_writer.h"
 #include "codec/decoder/slice_writer.h"
 #include "codec/decoder/stream_decoder.h"
 #include "codec/decoder/version_decoder.h"
@@ -17,15 +19,7 @@ class SlicedDecoder : public VersionDecoder {
  public:
   Status decode(const FrameUnits& frame, std::span<Point>& output,
                 const Executor& executor) override {
-    VOXCAST_RETURN_IF_ERROR(start_streams(frame, output.size()));
-    statuses_.assign(streams_.size(), {});
-    executor.process_items(static_cast<int>(streams_.size()), [&](int, int index) {
-      statuses_[index] =
-          streams_[index]->decode_trunk(streams_.size() == 1 ? executor : Executor());
-    });
-    for (const Status& status : statuses_) VOXCAST_RETURN_IF_ERROR(status);
-    plan_slices(frame);
-    point_budget_ = std::min<std::size_t>(frame.point_budget, get_max_point_count(frame));
+    VOXCAST_RETURN_IF_ERROR(decode_trunks(frame, output.size(), executor));
     writer_.start_frame(plan_, point_budget_, output);
     VOXCAST_RETURN_IF_ERROR(decode_slices(executor));
     const Result<std::size_t> point_count = writer_.finish_frame();
@@ -38,6 +32,27 @@ class SlicedDecoder : public VersionDecoder {
     return {};
   }
 
+  Status decode_part(const FrameUnits& frame, FramePart part, DecodedPart& output) override {
+    if (part.count == 1) return VersionDecoder::decode_part(frame, part, output);
+    VOXCAST_RETURN_IF_ERROR(decode_trunks(frame, get_max_point_count(frame), {}));
+    assign_parts(part.count);
+    PartWriter writer(plan_, point_budget_, part, output);
+    for (int index = 0; index < plan_.get_slice_count(); ++index) {
+      if (tasks_[index].part_index == part.index)
+        VOXCAST_RETURN_IF_ERROR(decode_slice(index, slice_decoders_[0], writer, {}));
+    }
+    if (part.index == 0) {
+      const std::span<Point> points = writer.reserve_isolated_voxels(plan_.count_isolated_points());
+      std::span<Point> remaining = points;
+      for (StreamDecoder* stream : streams_)
+        VOXCAST_RETURN_IF_ERROR(stream->decode_isolated_voxels(remaining));
+      writer.add_isolated_voxels(points.size() - remaining.size());
+    }
+    VOXCAST_RETURN_IF_ERROR(writer.get_status());
+    commit_streams();
+    return {};
+  }
+
  private:
   struct TileStream {
     StreamId stream_id = 0;
@@ -47,6 +62,8 @@ class SlicedDecoder : public VersionDecoder {
     StreamDecoder* stream = nullptr;
     int slice_index = 0;
     double cost = 0;
+    bool has_delta_unit = false;
+    int part_index = 0;
   };
 
   StreamDecoder& find_tile_decoder(StreamId stream_id) {
@@ -82,6 +99,19 @@ class SlicedDecoder : public VersionDecoder {
     return {};
   }
 
+  Status decode_trunks(const FrameUnits& frame, std::size_t capacity, const Executor& executor) {
+    VOXCAST_RETURN_IF_ERROR(start_streams(frame, capacity));
+    statuses_.assign(streams_.size(), {});
+    executor.process_items(static_cast<int>(streams_.size()), [&](int, int index) {
+      statuses_[index] =
+          streams_[index]->decode_trunk(streams_.size() == 1 ? executor : Executor());
+    });
+    for (const Status& status : statuses_) VOXCAST_RETURN_IF_ERROR(status);
+    plan_slices(frame);
+    point_budget_ = std::min<std::size_t>(frame.point_budget, get_max_point_count(frame));
+    return {};
+  }
+
   void plan_slices(const FrameUnits& frame) {
     plan_.clear_slices();
     tasks_.clear();
@@ -92,42 +122,73 @@ class SlicedDecoder : public VersionDecoder {
         tasks_.push_back({stream, index - first_index});
       for (const FrameUnit& unit : stream->get_frame().units) {
         const std::size_t index = first_index + unit.slice_index;
-        if (unit.slice_count > 1 && index < tasks_.size())
-          tasks_[index].cost += get_decode_cost(unit);
+        if (unit.slice_count == 1 || index >= tasks_.size()) continue;
+        tasks_[index].cost += get_decode_cost(unit);
+        tasks_[index].has_delta_unit |= unit.form == Form::Delta;
       }
     }
     plan_.choose_levels(frame.point_budget);
+    order_.resize(tasks_.size());
+    std::iota(order_.begin(), order_.end(), 0);
+  }
+
+  // Every part computes the same result. A slice with a delta form stays with its reference. The
+  // others go, by falling cost, to the part with the least.
+  void assign_parts(int part_count) {
+    for (int index = 0; index < plan_.get_slice_count(); ++index)
+      tasks_[index].cost += cost_per_upsampled_point * plan_.estimate_point_count(index);
+    std::ranges::sort(order_, std::greater(), [&](int index) {
+      return std::tuple(tasks_[index].has_delta_unit, tasks_[index].cost, index);
+    });
+    std::array<double, max_decode_thread_count> costs{};
+    for (const int index : order_) {
+      SliceTask& task = tasks_[index];
+      task.part_index =
+          task.has_delta_unit
+              ? task.stream->get_reference_part_index(task.slice_index)
+              : static_cast<int>(std::min_element(costs.begin(), costs.begin() + part_count) -
+                                 costs.begin());
+      costs[task.part_index] += task.cost;
+      task.stream->set_part_index(task.slice_index, task.part_index);
+    }
   }
 
   // A thread decodes and writes one slice at a time, so that its levels stay in the cache.
   Status decode_slices(const Executor& executor) {
     // Those with known offsets start by falling cost, so that the threads finish close together.
-    order_.resize(tasks_.size());
-    std::iota(order_.begin(), order_.end(), 0);
     std::ranges::sort(std::span(order_).first(writer_.count_allocated_slices()), std::greater(),
                       [&](int index) { return tasks_[index].cost; });
     statuses_.assign(tasks_.size(), {});
     executor.process_items(plan_.get_slice_count(), [&](int worker_index, int rank) {
-      const int index = order_[rank];
-      StreamDecoder& stream = *tasks_[index].stream;
-      if (!stream.has_slices())
-        return write_region(stream.get_trunk(), index, tasks_.size() == 1 ? executor : Executor());
-      RegionDecoder& region = slice_decoders_[worker_index];
-      statuses_[index] = stream.decode_slice(tasks_[index].slice_index, region);
-      if (statuses_[index]) write_region(region, index, {});
+      statuses_[order_[rank]] =
+          decode_slice(order_[rank], slice_decoders_[worker_index], writer_, executor);
     });
     for (const Status& status : statuses_) VOXCAST_RETURN_IF_ERROR(status);
     return {};
   }
 
-  void write_region(RegionDecoder& region, int task_index, const Executor& executor) {
+  // Uses executor only if the frame has no other slice.
+  Status decode_slice(int task_index, RegionDecoder& region, auto& writer,
+                      const Executor& executor) {
+    StreamDecoder& stream = *tasks_[task_index].stream;
+    if (!stream.has_slices()) {
+      write_region(stream.get_trunk(), task_index, writer,
+                   tasks_.size() == 1 ? executor : Executor());
+      return {};
+    }
+    VOXCAST_RETURN_IF_ERROR(stream.decode_slice(tasks_[task_index].slice_index, region));
+    write_region(region, task_index, writer, {});
+    return {};
+  }
+
+  void write_region(RegionDecoder& region, int task_index, auto& writer, const Executor& executor) {
     StreamDecoder& stream = *tasks_[task_index].stream;
     const bool is_cropped = stream.is_cropped(tasks_[task_index].slice_index);
     const HiddenBoxes& hidden_boxes = stream.get_hidden_boxes();
     NodeTree& tree = region.get_tree();
     const int coded_level = region.complete_colors(stream.get_frame().min_node_level);
     // The writer's limit applies only to the nodes that remain after cropping.
-    std::size_t max_count = writer_.get_max_point_count(task_index);
+    std::size_t max_count = writer.get_max_point_count(task_index);
     if (is_cropped)
       max_count =
           hidden_boxes.count_visible_nodes(tree[coded_level], coded_level) > 0 ? point_budget_ : 0;
@@ -141,7 +202,7 @@ class SlicedDecoder : public VersionDecoder {
       --level;
     for (int index = level; is_cropped && index <= coded_level; ++index)
       hidden_boxes.remove_nodes(tree[index], index);
-    writer_.write_slice(task_index, tree, {coded_level, level}, stream.get_header().grid, executor);
+    writer.write_slice(task_index, tree, {coded_level, level}, stream.get_header().grid, executor);
   }
 
   void commit_streams() {

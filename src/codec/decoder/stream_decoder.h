@@ -30,6 +30,13 @@ class StreamDecoder {
 
   // Whether tiles may hide some of a slice's nodes.
   bool is_cropped(int slice_index) const;
+  // The part of the frame that decodes the slice, and so has its references afterwards.
+  void set_part_index(int slice_index, int part_index) {
+    part_indices_[1 - reference_index_][slice_index] = static_cast<std::uint8_t>(part_index);
+  }
+  int get_reference_part_index(int slice_index) const {
+    return part_indices_[reference_index_][slice_index];
+  }
   // Several threads may decode different slices at once.
   Status decode_slice(int slice_index, RegionDecoder& region);
   // Removes the points that it writes from the start of output.
@@ -43,6 +50,7 @@ class StreamDecoder {
   FrameReferences& get_new_references() { return references_[1 - reference_index_]; }
 
   std::array<FrameReferences, 2> references_;
+  std::array<std::array<std::uint8_t, max_slice_count>, 2> part_indices_{};
   int reference_index_ = 0;
 
   // The frame being decoded.

@@ -26,6 +26,7 @@ class UpsamplingPlan {
 
   int get_slice_count() const { return static_cast<int>(slices_.size()); }
   int get_level(int slice_index) const { return slices_[slice_index].level; }
+  double estimate_point_count(int slice_index) const { return slices_[slice_index].point_count; }
 
   // Returns the slice's points if it is known to display the nodes of its last unit.
   std::optional<std::uint32_t> get_exact_point_count(int slice_index) const {
@@ -35,6 +36,7 @@ class UpsamplingPlan {
 
   // Returns an upper bound of the points that the later slices have without upsampling.
   std::size_t count_later_points(int slice_index) const { return slices_[slice_index].later_count; }
+  std::size_t count_isolated_points() const { return isolated_point_count_; }
 
  private:
   struct Slice {

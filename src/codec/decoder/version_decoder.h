@@ -6,6 +6,7 @@
 
 #include "codec/encoded_frame.h"
 #include "codec/executor.h"
+#include "codec/frame_parts.h"
 #include "core/byte_reader.h"
 #include "core/points.h"
 #include "core/result.h"
@@ -20,6 +21,8 @@ class VersionDecoder {
   // Removes the points that it writes from the start of output. An error keeps the reference.
   virtual Status decode(const FrameUnits& frame, std::span<Point>& output,
                         const Executor& executor) = 0;
+  // Appends to output.runs. By default, part 0 is the whole frame.
+  virtual Status decode_part(const FrameUnits& frame, FramePart part, DecodedPart& output);
 };
 
 std::unique_ptr<VersionDecoder> make_version1_decoder();

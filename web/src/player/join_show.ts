@@ -16,6 +16,8 @@ export interface ShowOptions {
   stage?: string;
   /** Also draws the performers mirrored in the floor. Default: false. */
   hasReflection?: boolean;
+  /** At most 6 are used. Default: half of the cores, from 1 to 3. */
+  decodeThreadCount?: number;
 }
 
 function throwDownloadError(reason: unknown): never {
@@ -35,7 +37,7 @@ async function compileCore(): Promise<WebAssembly.Module> {
 
 /**
  * Starts to join a show, and returns without waiting for admission: the player's "statechange"
- * events report that. Rejects with a PlayerError, or with a TypeError for an invalid url.
+ * events report that. Rejects with a PlayerError, or with a TypeError for an invalid option.
  */
 export async function joinShow(options: ShowOptions): Promise<Player> {
   const { origin, protocol } = new URL(options.url);
@@ -46,7 +48,10 @@ export async function joinShow(options: ShowOptions): Promise<Player> {
   const playerImport = import("./player").catch(throwDownloadError);
   const earlyEvents: (WorkerEvent | PlayerError)[] = [];
   let handleEvent = (event: WorkerEvent | PlayerError): void => void earlyEvents.push(event);
-  const threads = new ClientThreads((message) => handleEvent(new PlayerError("internal", message)));
+  const threads = new ClientThreads(
+    (message) => handleEvent(new PlayerError("internal", message)),
+    options.decodeThreadCount,
+  );
   const tokenStore = new ResumeTokenStore(ticket);
   threads.worker.onmessage = ({ data }: MessageEvent<WorkerEvent>) => {
     if (data.type === "status") {

@@ -4,28 +4,25 @@ import type {
   AudioCommand,
   ClientStatus,
   DecodedPoints,
-  DecodeRequest,
-  DecodeResult,
   StageState,
   StartCommand,
   WorkerCommand,
   WorkerEvent,
 } from "../messages";
 import { ConnectionSet, type ConnectionHandler } from "./connection_set";
+import { DecoderPool } from "./decoder_pool";
 
 const STATUS_INTERVAL_MS = 100;
 /** Exceeds the display gate's capacity. A page that stops running gets no further frames. */
 const MAX_LENT_BUFFER_COUNT = 16;
 
-/** Runs the C++ ViewerClient on the browser's connections and timers. Another worker decodes. */
+/** Runs the C++ ViewerClient on the browser's connections and timers. Other workers decode. */
 export class ClientDriver implements ConnectionHandler {
   private core!: CoreModule;
   private connections!: ConnectionSet;
-  private decoderPort!: MessagePort;
-  private decodeStartTimeMs = 0;
+  private decoders!: DecoderPool;
   /** The result of the last decode, until it is published. */
   private decodedPoints?: DecodedPoints;
-  private readonly freeBuffers: ArrayBuffer[] = [];
   private lentBufferCount = 0;
   private audioPort?: MessagePort;
   private status: Partial<ClientStatus> = {};
@@ -70,7 +67,7 @@ export class ClientDriver implements ConnectionHandler {
         this.core.exports.setAudioOutputDelay(command.delayMs);
         break;
       case "recycleBuffer":
-        this.freeBuffers.push(command.buffer);
+        this.decoders.recycleBuffer(command.buffer);
         --this.lentBufferCount;
         break;
     }
@@ -107,8 +104,7 @@ export class ClientDriver implements ConnectionHandler {
     alignClock(command.wallClockOffsetMs);
     const readText = (pointer: number): string => this.core.readText(pointer);
     this.connections = new ConnectionSet(this, new URL(origin).protocol, peerPort);
-    this.decoderPort = command.decoderPort;
-    this.decoderPort.onmessage = ({ data }: MessageEvent<DecodeResult>) => this.finishDecode(data);
+    this.decoders = await DecoderPool.create(module, command.decoderPorts);
     this.core = await CoreModule.instantiate(module, {
       readClock: readClockMs,
       openConnection: (id, address, isDatagram, claim, claimSize, key, keySize) =>
@@ -120,7 +116,8 @@ export class ClientDriver implements ConnectionHandler {
         this.connections.findConnection(id)?.sendMessage(this.core.viewBytes(message, size)),
       closeConnection: (id) => this.connections.closeConnection(id),
       getQueuedSize: (id) => this.connections.findConnection(id)?.getQueuedSize() ?? 0,
-      startDecode: (job, size) => this.startDecode(this.core.viewBytes(job, size).slice()),
+      startDecode: (job, size) =>
+        this.decodeFrame(this.core.viewBytes(job, size)).catch(reportError),
       publishFrame: this.publishFrame.bind(this),
       publishAudio: (sourceId, captureTimeMs, pointer, size) => {
         const payload = this.core.viewBytes(pointer, size).slice();
@@ -154,18 +151,13 @@ export class ClientDriver implements ConnectionHandler {
     this.timer = { handle, timeMs: Math.min(timeMs, nowMs + delayMs) };
   }
 
-  private startDecode(job: Uint8Array<ArrayBuffer>): void {
-    this.decodeStartTimeMs = performance.now();
-    const buffer = this.freeBuffers.pop() ?? new ArrayBuffer(0);
-    this.decoderPort.postMessage({ job, buffer } satisfies DecodeRequest, [job.buffer, buffer]);
-  }
-
-  private finishDecode({ hasSucceeded, points }: DecodeResult): void {
+  private async decodeFrame(job: Uint8Array): Promise<void> {
+    const startTimeMs = performance.now();
+    this.decodedPoints = await this.decoders.decodeFrame(job);
     // Includes both thread switches, which delay the frame as much as the decode itself.
-    const durationMs = performance.now() - this.decodeStartTimeMs;
-    this.decodedPoints = points;
-    this.core.exports.handleDecodeResult(hasSucceeded, durationMs);
-    if (this.decodedPoints) this.freeBuffers.push(points.buffer);
+    const durationMs = performance.now() - startTimeMs;
+    this.core.exports.handleDecodeResult(this.decodedPoints !== undefined, durationMs);
+    if (this.decodedPoints) this.decoders.recycleBuffer(this.decodedPoints.buffer);
     this.publishMedia();
   }
 
