@@ -1,5 +1,7 @@
 #include "node/log_file.h"
 
+#include <algorithm>
+
 #include <fcntl.h>
 
 #include <thread>

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "delivery/sliced_frames.h"
 
 namespace voxcast {
