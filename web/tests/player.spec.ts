@@ -70,7 +70,10 @@ async function openProbedExample(page: Page, extraOptions = "") {
     player.addEventListener("frame", ({ frame }) => (window.pointCount = frame.pointCount));
     $&`;
   const example = readFileSync(join(siteDirectory, "index.html"), "utf8");
-  writeFileSync(join(siteDirectory, "probe.html"), example.replace("const scene =", probe).replace("joinShow({", `$&${extraOptions}`));
+  writeFileSync(
+    join(siteDirectory, "probe.html"),
+    example.replace("const scene =", probe).replace("joinShow({", `$&${extraOptions}`),
+  );
   await page.goto(
     `${site.resolvedUrls?.local[0]}probe.html#${new URLSearchParams(getShowOptions())}`,
   );
