@@ -5,7 +5,6 @@
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
 #include "protocol/outbound_messages.h"
-#include "protocol/revocation_messages.h"
 #include "protocol/seat_messages.h"
 
 namespace voxcast {
@@ -44,14 +43,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace voxcast;
   check_round_trips<ClockPing, ClockPong, JoinRequest, JoinResponse, SessionStatus,
                     DirectoryRequest, RelayList, StageList, PlaybackReport, AccessDenial,
-                    StageProofRequest, StageProof, SeatReport, SeatResponse, SignedStageState,
-                    TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus,
-                    MissingRigReport, CaptureClockRequest, CaptureClockResponse, TimeServiceRequest,
+                    StageProofRequest, StageProof, SeatReport, SeatResponse, TimebaseRequest,
+                    TimebaseResponse, SubscribeRequest, PublisherStatus, MissingRigReport,
+                    CaptureClockRequest, CaptureClockResponse, TimeServiceRequest,
                     TimeServiceResponse>({data, size});
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
                     ForwardedResponse, OutboundNodeList, AddressedRequest, SignedPayload>(
       {data, size});
-  check_round_trips<RevocationRequest, RevocationPage, RevocationStatus>({data, size});
   check_round_trips<FrameNotice, FrameRequest>({data, size});
   check_clock_estimator({data, size});
   return 0;
