@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t max_pending_frame_count = 64;  // max_frame_age at 120 fps, with slack.
 // On a display of 60 Hz or more, keeps the interval between displayed frames within 100 ms.
 constexpr Duration max_display_interval = 82ms;
+// The same on a display of 72 Hz or more. Hiding a frame is worth that risk on a slower one.
+constexpr Duration max_hold_interval = 86ms;
 // A frame displayed at this age is replaced before it is older than max_frame_age.
 constexpr Duration max_playout_delay = 335ms;
 // An incomplete frame may be displayed this long after its playout time: max_display_interval after
@@ -344,9 +346,11 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const std::span later_frames(&pending + 1, &pending_frames_.back() + 1);
   const bool is_expiring = get_nominal_playout_time(pending) + frame_interval_.get_interval() / 2 >=
                            get_expiry_time(pending);
+  // A frame that has waited for a repair leaves its successor no time to prevent a freeze.
+  const TimePoint hold_deadline = std::min(hold_end_time_, last_display_time_ + max_hold_interval);
   const bool can_hold =
       later_frames.empty() ||
-      now + display_lead_ + predict_decode_duration(later_frames.front()) <= hold_end_time_;
+      now + display_lead_ + predict_decode_duration(later_frames.front()) <= hold_deadline;
   const bool is_hidden =
       can_hold && flash_filter_.should_hide_frame(job_.frame, pending.hints, later_frames,
                                                   frame_interval_.get_interval(), is_expiring);

@@ -188,6 +188,35 @@ TEST_F(PlayoutBufferFlashTest, HidesAtMostTwoFramesASecond) {
   EXPECT_EQ(play_frames("44144144144"), "444444144");
 }
 
+// Each frame takes 5 ms a layer to decode. The detail of frame 90 never arrives.
+TEST(PlayoutBuffer, HidingAFrameThatWaitedForARepairCausesNoFreeze) {
+  constexpr std::uint8_t layer_count = 5;
+  PlayoutBuffer playout;
+  playout.set_timing(test_start_time.time_since_epoch(), 5ms, 30ms);
+  TimePoint now, display_time;
+  for (int index = 0; index < 100; ++index) {
+    const TimePoint arrival_time(index * test_frame_interval + 60ms);
+    for (std::uint8_t layer = 0; layer < (index == 90 ? 1 : layer_count); ++layer) {
+      const FrameUnit unit{.layer_index = layer, .point_count = 1000};
+      playout.add_layer(arrival_time, {.frame_id = {1, get_test_capture_time(index)},
+                                       .layer_index = layer,
+                                       .is_last = layer == layer_count - 1,
+                                       .units = {&unit, 1}});
+    }
+    while (std::max(now, playout.get_next_decode_time()) < arrival_time + test_frame_interval) {
+      now = std::max({now, arrival_time, playout.get_next_decode_time()});
+      const DecodeJob* job = playout.start_decode(now);
+      if (job == nullptr) break;
+      const Duration duration = job->frame.units.size() * 5ms;
+      const TimePoint next_display_time = std::max(now += duration, job->playout_time);
+      playout.finish_decode(now, true, duration);
+      if (next_display_time > arrival_time + max_frame_age) continue;  // Hidden.
+      if (index > 80) EXPECT_LE(to_milliseconds(next_display_time - display_time), 86) << index;
+      display_time = next_display_time;
+    }
+  }
+}
+
 // A whole frame takes 40 ms to decode, so the decoder falls behind until frames reach the deadline.
 TEST(PlayoutBuffer, ASlowDecoderNearTheDeadlineFinishesMostFramesInTime) {
   constexpr Duration clock_error = 40ms;
