@@ -44,10 +44,11 @@ struct MediaSenderStatus {
   int layer_count = 0;                    // Of the last frame.
   // The wire rate that the sender would use without set_rate_limit(); for a max-min fair share.
   double demand_mbps = 0;
-  double base_layer_mbps = 0;  // The part of demand_mbps for the base layer and audio.
-  double budget_mbps = 0;      // What rate control allows, whatever the content needs.
-  double congestion = 0;       // See ByteBudget.
-  double capacity_mbps = 0;    // Estimate for the link.
+  double base_layer_mbps = 0;      // The part of demand_mbps for the base layer and audio.
+  double budget_mbps = 0;          // What rate control allows, whatever the content needs.
+  double congestion = 0;           // See ByteBudget.
+  bool is_link_saturated = false;  // See ByteBudget.
+  double capacity_mbps = 0;        // Estimate for the link.
   Duration round_trip_time{};
   Duration queue_delay{};  // The standing queue toward the receiver.
 };

@@ -174,11 +174,14 @@ struct SessionStatus {
   Duration delivery_age{};
   // By how much that percentile exceeds the median. Stalls of this relay and its parents raise it.
   Duration frame_jitter{};
+  // The viewer's link barely carries base layers: another relay's stream would only add to its
+  // queue.
+  bool is_link_saturated = false;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage_state, self.is_media_allowed,
                     self.is_source_idle, self.is_isolated, self.is_draining, self.load,
                     self.newest_capture_time, self.frame_age, self.directory_version,
-                    self.delivery_age, self.frame_jitter);
+                    self.delivery_age, self.frame_jitter, self.is_link_saturated);
   }
 };
 

@@ -109,6 +109,7 @@ bool SessionReconciler::has_trial_lost(TimePoint now, const RelaySession& trial)
   // Its reservation would keep out viewers that have no other, once its relay has frames again.
   if (trial.get_status().is_isolated && get_primary()->is_alive(now)) return true;
   if (now < trial.overlap_end_time) return false;
+  if (is_link_saturated(now)) return true;
   const SessionRank& primary_rank = get_primary()->rank;
   // The timeout ends at the last answered ping, so an outage of the link does not count.
   return (trial.rank >= primary_rank && primary_rank.health != SessionHealth::Lost) ||
@@ -118,6 +119,7 @@ bool SessionReconciler::has_trial_lost(TimePoint now, const RelaySession& trial)
 
 // Returns the best idle or standby session if it outranks the primary and every trial.
 RelaySession* SessionReconciler::select_new_trial(TimePoint now) const {
+  if (is_link_saturated(now)) return nullptr;
   // Without a primary, a trial carries all layers.
   const RelaySession* trial = pool_.find_best_in_state(Trial);
   if (!get_primary() && trial && trial->rank.health != SessionHealth::Lost) return nullptr;
@@ -127,6 +129,18 @@ RelaySession* SessionReconciler::select_new_trial(TimePoint now) const {
             !session.rank.is_draining);
   });
   return best && !best->get_receiver() ? best : nullptr;
+}
+
+// The primary's sender also sees a saturated link if the queue is at its own relay, so the answers
+// of the other relays must be delayed too. A second stream would lengthen the link's queue,
+// and its sender would take that queue for the path's delay.
+bool SessionReconciler::is_link_saturated(TimePoint now) const {
+  const RelaySession* primary = get_primary();
+  if (!primary) return false;
+  const SessionStatus& status = primary->get_status();
+  return status.is_link_saturated && pool_.link.was_congested() && has_source(status) &&
+         !status.is_draining &&
+         now < primary->get_detector().get_receive_time() + max_round_trip_time;
 }
 
 void SessionReconciler::promote_trial(TimePoint now, RelaySession& trial) {

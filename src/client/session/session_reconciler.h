@@ -38,6 +38,7 @@ class SessionReconciler {
   bool has_trial_won(TimePoint now, const RelaySession& trial) const;
   bool has_trial_lost(TimePoint now, const RelaySession& trial) const;
   RelaySession* select_new_trial(TimePoint now) const;
+  bool is_link_saturated(TimePoint now) const;
   void promote_trial(TimePoint now, RelaySession& trial);
   void demote_primary(TimePoint now, RelaySession& primary, const RelaySession& successor);
   void request_state(TimePoint now, RelaySession& session, SessionState state);

@@ -69,6 +69,8 @@ class ByteBudget {
   double get_drain_rate() const;
   // From 0 for a link without a standing queue or loss, to 1.
   double get_congestion() const { return congestion_; }
+  // True while base layers alone keep a queue near the deadline; see DeadlineWindow.
+  bool is_link_saturated() const { return deadline_window_.is_active(); }
   // True after congestive loss, for as long as bursts are kept small.
   bool is_burst_limited() const;
   Pacing get_pacing() const;

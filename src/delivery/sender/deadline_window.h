@@ -22,6 +22,7 @@ class DeadlineWindow {
   void update_limit(const LinkState& link, Duration frame_interval, Duration max_delay,
                     double base_size, double budget_size);
 
+  bool is_active() const { return window_.has_value(); }
   // Below the base layer's size, frames must be skipped.
   double get_size_limit() const { return size_limit_; }
 

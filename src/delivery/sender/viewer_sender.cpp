@@ -48,6 +48,7 @@ MediaSenderStatus ViewerSender::get_status() const {
   status.base_layer_mbps = to_megabits_per_second(compute_wire_rate(1));
   status.budget_mbps = to_megabits_per_second(std::min(budget_.get_rate(), limits_.allowance));
   status.congestion = budget_.get_congestion();
+  status.is_link_saturated = budget_.is_link_saturated();
   return status;
 }
 

@@ -93,6 +93,7 @@ StreamSample ViewerSession::sample_stream() {
 SessionStatus ViewerSession::make_status(std::uint64_t directory_version) {
   ++status.sequence_number;
   status.directory_version = directory_version;
+  status.is_link_saturated = sender && sender->get_status().is_link_saturated;
   return status;
 }
 

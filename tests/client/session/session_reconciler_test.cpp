@@ -239,6 +239,24 @@ TEST_P(FailoverTest, LostFramesBehindALongQueueCauseNoFailover) {
   EXPECT_EQ(get_statistics().failover_count, 0U);
 }
 
+TEST_P(FailoverTest, ASaturatedLinkGetsNoSecondStream) {
+  cluster.relays[0].status.is_link_saturated = true;
+  for (; cluster.link.one_way_delay < 330ms; cluster.link.one_way_delay += 10ms)
+    cluster.run_for(100ms);
+  cluster.relays[0].has_source = false;
+  cluster.run_for(300ms);
+  cluster.relays[0].has_source = true;
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.trial_count, 0);
+}
+
+TEST_P(FailoverTest, ARelayThatTakesItsOwnQueueForTheLinksIsLeft) {
+  cluster.relays[0].status.is_link_saturated = true;
+  cluster.run_for(2s);
+  cluster.relays[0].has_source = false;
+  EXPECT_LE(measure_freeze_ms(2s), 250);
+}
+
 TEST_P(FailoverTest, AccessLinkOutageCausesNoFailover) {
   for (const Duration outage : {100ms, 200ms, 500ms, 4000ms}) {
     cluster.link.loss_probability = 1;
