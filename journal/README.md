@@ -65,6 +65,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [repeated-cells](repeated-cells.md) | The temporal filter, geometry deltas and repeated slices |
 | [keeping-the-set](keeping-the-set.md) | The set in `stage calibrate --empty` |
 | [encoder-overlap](encoder-overlap.md) | Binning images on arrival, and their stalls in TCP |
+| [slices-in-the-codec](slices-in-the-codec.md) | Bitstream version 3 in the product: bytes, seams, real heads, latency and memory |
 | [slice-format](slice-format.md) | The specification of bitstream version 3, its packets, subscriptions and archive |
 | [slice-plan](slice-plan.md) | The steps to implement those, in four tracks |
 | [two-forms-or-keyframes](two-forms-or-keyframes.md) | Two forms of every frame, against periodic keyframes |

@@ -69,7 +69,7 @@ Heads take 1 to 5 ms and cuts 1 to 2. Each frame therefore uses the plan made fr
 
 ## Latency of the layers
 Version 3 gave a solo act two large slices instead of three and a task for the unsliced tracks. Its fine layers then took 43 ms on eight cores of a busy machine, as long as on one.
-With up to 12 slices, a first pass now estimates each slice's motion, and then each geometry unit and each level of tracks is a task: 15 ms in the same test. The output is identical. Voxels are sorted in up to 16 tasks instead of 8.
+With few slices, a first pass now estimates each slice's motion, and then each geometry unit and each level of tracks is a task: 15 ms in the same test. The output is identical. Voxels are sorted in up to 16 tasks instead of 8.
 
 `pipeline_benchmark speed --seed 7 --frames 40 --threads 16` on an idle machine, `172b370d` against `896798b9`, which also has the geometry deltas. Cells are the median of three runs in ms, and include fusion.
 
@@ -80,6 +80,8 @@ With up to 12 slices, a first pass now estimates each slice's motion, and then e
 | `choir` | 14.4 to 13.5 | 30.5 to 26.3 | 44.4 to 36.6 | 268 to 271 |
 
 The limit is the CPU time over 16 cores: 4, 5 and 17 ms. The small scenes are far from it, and the trio got slower. I suspect the second pass's wake-ups, and tasks that find their slice and its references in another core's cache; neither was traced.
+That run divided frames of up to 12 slices. On 12 shared cores, the trio's fine layers took 15.3, 23.7 and 16.5 ms divided, and 14.0, 14.2 and 17.4 whole; the solo act's 15.3 to 16.6 against 26.7 to 30.9.
+The limit is therefore 6 slices. The trio was not measured again on the idle machine.
 
 ## Points that the budget left unused
 Each slice without a unit reserved the points of the whole trunk, so a viewer with a budget of 700,000 displayed 449,000. The decoder now counts the trunk's nodes in each slice. Version 2 keeps the old reservation unless the caller gives depths, so that its files decode as before.

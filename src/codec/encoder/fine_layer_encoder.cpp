@@ -10,8 +10,8 @@ namespace voxcast::codec {
 namespace {
 
 constexpr std::size_t first_sliced_layer = 2;
-// More slices keep the threads of a machine busy by themselves.
-constexpr int max_divided_box_count = 12;
+// With more slices, a second parallel pass costs what it gains (journal/slices-in-the-codec.md).
+constexpr int max_divided_box_count = 6;
 
 bool holds_center(const Bounds& box, const Bounds& bounds) {
   for (int axis = 0; axis < 3; ++axis) {
