@@ -116,7 +116,8 @@ double PointCounter::count_points(double factor, double coarse_share) const {
   }
   // The whole unsliced layer may lie in the slice that is upsampled most.
   if (coarse_share >= 1 || coarse_sum == 0) return fine_count + max_coarse_count;
-  return fine_count + coarse_share * coarse_sum / (slice_count - std::popcount(fine_slices_));
+  const int coarse_slice_count = std::popcount(get_first_slices(slice_count) & ~fine_slices_);
+  return fine_count + coarse_share * coarse_sum / coarse_slice_count;
 }
 
 std::uint32_t pack_layer_role(const LayerRole& role) {

@@ -43,6 +43,15 @@ def test_decodes_on_the_requested_threads(cluster):
     assert result.returncode != 0 and "--decode-threads" in result.stderr
 
 
+def test_a_distant_head_pose_gets_fewer_layers_and_an_invalid_one_is_refused(cluster):
+    def count_layers(*options):
+        return cluster.wait_until_playing(*options)["layer_count"]
+
+    wait_until(lambda: count_layers("--position", "0", "1.6", "200") < count_layers("--position", "0", "1.6", "2"))
+    result = cluster.run_command("watch", "--position", "0", "1.6", "0", check=False)
+    assert result.returncode != 0 and "--look-at" in result.stderr
+
+
 def test_prints_a_summary_after_ctrl_c(cluster):
     watch = cluster.start_command("watch", "--json")
     wait_until(lambda: read_json_lines(watch.stdout.readline())[0]["frame_count"] > 0)
