@@ -27,8 +27,8 @@ constexpr Duration startup_duration = 800ms;
 constexpr int min_sample_count = 5, max_sample_count = 20;
 // With this limit, a single step of the capacity leaves the mean change below steady_change.
 constexpr double max_change = 0.6;
-// Cellular links have a mean change of about 0.25.
-constexpr double steady_change = 0.05, varying_change = 0.1;
+// Cellular links have a mean change of about 0.25. Heavy jitter alone causes up to steady_change.
+constexpr double steady_change = 0.1, varying_change = 0.15;
 
 }  // namespace
 
