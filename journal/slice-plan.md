@@ -25,6 +25,8 @@ This track is done; see [slices-in-the-codec](slices-in-the-codec.md). `benchmar
 Version 3 freezes with the release that first writes it, so A4 to A6 belong in one release.
 
 ## B. Relay and selection
+B1, B2, B4 and C3 are done, with the differences that [slice-selection](slice-selection.md) lists. B3 and C5 are not.
+
 | | Step | Files | Check |
 |---|---|---|---|
 | B1 | Build a `FrameOffer` for each frame, with smoothed costs and the fast form. Until A2, call `predict_slice_error` with fixed variances | `slice_selector` to `delivery/sender`; `delivery/frame_store.cpp` | Unit tests |
