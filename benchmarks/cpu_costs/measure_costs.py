@@ -74,23 +74,25 @@ def measure_cores(programs: Path, workload: Workload, role: str) -> tuple[float,
 
 
 def measure_membership_change_ms(programs: Path, workload: Workload) -> float:
-    """Returns the median relay's extra CPU time for a command that changes the membership."""
+    """Returns the median relay's extra CPU time for a change of the nodes."""
     with start_timeline(programs, workload) as (harness, directory):
         relays = find_nodes(harness, "relay")
         # The harness's proxies, at the advertised addresses, accept only nodes.
         config_path = directory / "run/cluster/operator.toml"
         config_path.write_text(re.sub(r"(?m)^\s*advertise = .*", "", config_path.with_stem("voxcast").read_text()))
+        relay_name = re.findall(r"(?m)^\[nodes\.(relay[^]]*)\]", config_path.read_text())[0]
         time.sleep(2)
         samples = [[read_cpu_time_s(relay) for relay in relays]]
         start_time = time.monotonic()
-        for index in range(COMMAND_COUNT):
-            command = [programs / "voxcast", "ticket", "revoke", f"ticket-{index}", "--config", config_path]
+        for _ in range(COMMAND_COUNT):
+            # The relay registers again, which is a second change.
+            command = [programs / "voxcast", "node", "remove", relay_name, "--config", config_path]
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
             time.sleep(0.5)
         samples.append([read_cpu_time_s(relay) for relay in relays])
         time.sleep(time.monotonic() - start_time)
         samples.append([read_cpu_time_s(relay) for relay in relays])
-    return 1e3 * statistics.median(2 * middle - first - last for first, middle, last in zip(*samples)) / COMMAND_COUNT
+    return 1e3 * statistics.median(2 * middle - first - last for first, middle, last in zip(*samples)) / (2 * COMMAND_COUNT)
 
 
 def measure_speedup(programs: Path) -> float:

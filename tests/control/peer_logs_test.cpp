@@ -131,6 +131,26 @@ TEST_F(PeerLogsTest, SilentArchiveNodesAndRigsAddNoSecondTimeout) {
   EXPECT_EQ(start_relay(850ms), TicketIds());
 }
 
+TEST_F(PeerLogsTest, ALongLogIsDownloadedAboutOnce) {
+  node_configuration.nodes = {archive, encoder, other_relay, rig};
+  const NodeDisk disk{
+      sign_run(1, make_revocation_commands(make_revocations(60'000, std::string(59, 'x'))))};
+  std::size_t downloaded_size = 0;
+  for (const NodeRecord& node : node_configuration.nodes) {
+    start_node(node.role, node.name, disk, 0s);
+    servers[node.name] = [&, serve = servers[node.name]](TimePoint now, const HttpRequest& request,
+                                                         const HttpResponder& respond) {
+      serve(now, request, [&, respond](const HttpResponse& response) {
+        downloaded_size += response.body.size();
+        respond(response);
+      });
+    };
+  }
+  start_relay(2s);
+  EXPECT_EQ(followers.back().get_log().get_revocations().count_revocations(), 60'000U);
+  EXPECT_LT(downloaded_size, 3 * serialize_fields(disk.batches).size() / 2);
+}
+
 TEST_F(PeerLogsTest, AnIntactDiskAsksNoArchiveNodeOrRig) {
   node_configuration.nodes = {archive, encoder, rig};
   serve_response(encoder, make_response({"a"}));

@@ -19,6 +19,8 @@ constexpr Duration subtree_timeout = 300ms;
 constexpr Duration min_update_interval = 20ms;
 constexpr Duration download_retry_interval = 250ms;
 constexpr int max_download_timeout_count = 4;
+// A longer run is left to a LogPoller that is downloading.
+constexpr std::uint64_t max_urgent_command_count = 8;
 constexpr std::size_t max_missing_run_count = 100'000;
 
 }  // namespace
@@ -324,11 +326,15 @@ void LogPeers::start_download(TimePoint now, ConnectionId connection, Link& link
   if (downloading_connection_ != 0 || link.download || link.missing_sequences.empty() ||
       now < link.download_retry_time)
     return;
+  const bool has_other_download = replica_.get_links().download_count > int{is_downloading_};
   std::vector<CommandId> known_ids;
   for (const auto& [run, sequence] : link.missing_sequences) {
     if (known_ids.size() == LogRequest::max_id_count) break;
-    known_ids.push_back({run, log_.get_last_sequence(run)});
+    const std::uint64_t known_sequence = log_.get_last_sequence(run);
+    if (!has_other_download || sequence <= known_sequence + max_urgent_command_count)
+      known_ids.push_back({run, known_sequence});
   }
+  if (known_ids.empty()) return;
   downloading_connection_ = connection;
   link.download = Download{{++link.transfer_id, std::move(known_ids)}, now};
   send_control_message(transport_, connection, link.download->pages.make_request());

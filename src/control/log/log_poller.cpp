@@ -12,6 +12,8 @@ class DownloadMarker {
  public:
   explicit DownloadMarker(LogReplica& replica) : replica_(replica) {}
 
+  bool has_other_download() const { return replica_.get_links().download_count > int{is_set_}; }
+
   void set_downloading(bool is_downloading) {
     LogReplica::Links links = replica_.get_links();
     links.download_count += int{is_downloading} - int{std::exchange(is_set_, is_downloading)};
@@ -42,6 +44,11 @@ Task<Result<LogPollResponse>> LogPoller::synchronize_log(bool waits, Duration ti
   DownloadMarker marker(replica_);
   std::vector<CommandBatch> returned_batches;
   while (true) {
+    // A peer has mostly the same commands, and may be behind the venue's uplink.
+    if (!is_control && marker.has_other_download()) {
+      marker.set_downloading(false);
+      std::ignore = co_await replica_.wait_for_downloads();
+    }
     LogPoll poll{
         .digest = log.get_digest(),
         .waits = std::exchange(waits, false),

@@ -44,6 +44,13 @@ Result<std::size_t> LogReplica::merge_and_save(const CommandBatch& batch, BatchT
   return count;
 }
 
+Task<Status> LogReplica::wait_for_downloads() {
+  constexpr Duration check_interval = 20ms, timeout = 10s;
+  for (Duration waited{}; is_catching_up() && waited < timeout; waited += check_interval)
+    co_await timer_.sleep_for(check_interval);
+  co_return Status();
+}
+
 void LogReplica::compact_storage() {
   if (storage_ == nullptr) return;
   std::vector<CommandId> first_ids;

@@ -55,6 +55,8 @@ class LogReplica : public StateMachine {
   // Returns the outcome for each batch. Yields between batches, so that media keeps flowing.
   Task<std::vector<Result<std::size_t>>> merge_batches(std::vector<CommandBatch> batches,
                                                        BatchTrust trust);
+  // Ends once is_catching_up() is false, or after 10 s.
+  Task<Status> wait_for_downloads();
   // Drops the saved batches that the log does not have.
   void compact_storage();
 
