@@ -193,6 +193,8 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
   const ReceivedMedia& media = session.get_receiver()->handle_message(now, message);
   if (media.layers.empty() && media.audio_packets.empty()) return;
   clock_.record_media(now, session.get_id(), &session == reconciler_.get_primary(), media);
+  if (&session == reconciler_.get_primary())
+    playout_.set_relay_jitter(session.get_status().frame_jitter);
 
   const ClusterTime latest_capture_time =
       clock_.get_cluster_time(now) + clock_.get_error_bound(now);

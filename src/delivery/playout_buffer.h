@@ -49,6 +49,8 @@ class PlayoutBuffer {
   void set_display_lead(Duration display_lead);
   // Holds the picture back for audio that cannot be heard sooner after its capture.
   void set_min_playout_delay(Duration min_delay) { playout_delay_.set_min_delay(min_delay); }
+  // Takes the primary relay's SessionStatus::frame_jitter.
+  void set_relay_jitter(Duration jitter) { playout_delay_.set_relay_jitter(jitter); }
   // Returns the time from capture to playout, which audio follows; nothing before the first frame.
   std::optional<Duration> get_playout_delay() const;
   ViewerReport get_report() const;

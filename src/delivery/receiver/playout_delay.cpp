@@ -20,6 +20,10 @@ constexpr Duration repair_overhead = 10ms;
 constexpr Duration max_delay_with_margin = 270ms;
 // With this margin, a move to a path that is 80 ms longer does not freeze the picture.
 constexpr Duration min_margin = 15ms;
+// A relay's frequent short stalls predict its rare long ones. Less jitter is the encoder's.
+constexpr Duration max_quiet_relay_jitter = 10ms;
+constexpr int stall_margin_factor = 6;
+constexpr Duration max_stall_margin = 60ms;
 
 // Steps per frame. Audio follows the small step by resampling, inaudibly. The large ones apply to
 // errors that would cost frames or add noticeable delay, and change the frame rate by at most 6%.
@@ -70,8 +74,11 @@ Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
   const Duration median_age = ready_ages_.get_quantile(0.5) + display_lead_;
   const Duration covered_lateness = std::max(peak_latenesses_.get_quantile(1 - missed_frame_rate),
                                              round_trip_time + repair_overhead);
-  const Duration margin = std::max(peak_latenesses_.get_quantile(1 - late_frame_rate),
-                                   covered_lateness - max_playout_lateness);
+  const Duration stall_margin =
+      stall_margin_factor * std::clamp(relay_jitter_ - max_quiet_relay_jitter, 0us,
+                                       max_stall_margin / stall_margin_factor);
+  const Duration margin = std::max({peak_latenesses_.get_quantile(1 - late_frame_rate),
+                                    covered_lateness - max_playout_lateness, stall_margin});
   const Duration max_margin = std::max(max_delay_with_margin - median_age, min_margin);
   return std::max(median_age + std::clamp(margin, min_margin, max_margin), min_delay_);
 }

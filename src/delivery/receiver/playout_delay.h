@@ -26,6 +26,8 @@ class PlayoutDelay {
   }
 
   void set_min_delay(Duration min_delay) { min_delay_ = min_delay; }
+  // Takes the relay's SessionStatus::frame_jitter.
+  void set_relay_jitter(Duration jitter) { relay_jitter_ = jitter; }
   // Adds to the delay. Its changes do not count as lateness.
   void set_display_lead(Duration display_lead) { display_lead_ = display_lead; }
 
@@ -45,6 +47,7 @@ class PlayoutDelay {
   int period_frame_count_ = 0;
   std::optional<TimePoint> late_since_;  // Every base layer since then missed its playout time.
   Duration min_delay_{};
+  Duration relay_jitter_{};
   Duration display_lead_{};
   std::optional<Duration> delay_;
 };

@@ -38,6 +38,13 @@ TEST_F(PlayoutDelayTest, IgnoresTheAgeOfTheStoredFrameThatStartsAStream) {
             110ms + min_margin);
 }
 
+TEST_F(PlayoutDelayTest, LeavesTimeForALongStallOnlyIfTheRelayHasShortOnes) {
+  delay.set_relay_jitter(10ms);
+  EXPECT_EQ(add_frames(2s, 110ms), 110ms + min_margin);
+  delay.set_relay_jitter(300ms);
+  EXPECT_EQ(add_frames(4s, 110ms), 170ms);
+}
+
 TEST_F(PlayoutDelayTest, LeavesTimeForOneRepairBeforeAnyLoss) {
   round_trip_time = 80ms;
   EXPECT_GT(add_frames(2s, 110ms) + max_playout_lateness, 110ms + round_trip_time);
