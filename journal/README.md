@@ -78,6 +78,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | Entry | Subject |
 |---|---|
 | [relay-tree](relay-tree.md) | The tree's shape, and upstream failover |
+| [slow-parents](slow-parents.md) | Fetching from a second parent, against ranking and a shallow tree; stalled encoders; leaving a slow relay |
+| [encoder-probes](encoder-probes.md) | A bound on the encoders that a search starts; whom an outbound-only encoder signals |
 | [relay-fan-out](relay-fan-out.md) | CPU per byte, residence time and threads |
 | [relay-density](relay-density.md) | False CPU overloads, and the fixed cost of a viewer |
 | [overload](overload.md) | Admission, the failover reserve and starved relays |

@@ -93,6 +93,12 @@ An encoder without such a history is still left after 40 ms.
 The bad seconds vary as much between sets of seeds as between these rows. The third row lost because jitter of the rigs' audio alone would then delay the failover after a crash. The last
 row tested a wrong guess: that most switches came from changes of stream, while the two roots of a region followed different encoders.
 
+## A relay's own stalls
+
+No parent can hide these. The [playout margin](playout-margin.md) follows the lateness that a viewer has seen, so each rare stall of about 100 ms froze the relay's viewers.
+Short stalls predict long ones, and the relay reports them as `frame_jitter`. The margin is now at least six times that jitter beyond 10 ms, up to 60 ms. On eight seeds of
+`stalled_parents.toml`, bad seconds fell from 2.18 to 0.17% and switches from 16 to 10, and the 99th percentile of the excess age rose from 125 to 129 ms. No other factor was tried.
+
 ## Viewers on a slow relay
 
 A viewer cannot tell its relay's delay or loss from its access link's, and a standby carries no frames to compare. So each relay measures itself, and a viewer compares the reports of one region.
@@ -107,3 +113,18 @@ Simulated for 50 s with 12 relays, four of which stall for 30 to 50% of the time
 
 When every relay stalls for 4 to 36%, 2 of 160 viewers moved in 30 s, so the rule gains nothing on `crowded_hosts`.
 The simulator has no loss at a single relay, so only unit tests cover that part.
+
+## Real processes
+
+`crowded_hosts.toml` at `cores_32` on 32 cores, with relays and encoders stopped by signals for a median of 17% of the time. Commit 960c27b4, with a trace of each layer's arrival;
+it precedes the sections on stalled encoders and on a relay's own stalls. One run each. The release before had 98.0% without stalls, and 92.2, 97.2 and 93.0% with 178, 86 and 186 switches on seeds 1 to 3, on another machine.
+
+| Stalled | Good seconds, % | Switches a minute, p95 | Incomplete frames at relays, % |
+|---|---|---|---|
+| Nothing | 98.6 | 24 | 0.00 |
+| Relays and encoders, seeds 1 to 5 | 97.8, 98.2, 96.9, 93.4, 97.2 | 50, 52, 77, 125, 95 | 0.03, 0.09, 0.04, 0.15, 0.08 |
+| Only relays, seed 1 | 99.0 | 32 | 0.01 |
+| Only encoders, seed 1 | 99.0 | 31 | 0.00 |
+
+The machine's own host was crowded during seed 4: its CPUs waited for 164 s, against at most 15 s in the others. The tree no longer loses detail. What remained were single gaps of 100 to 167 ms,
+and frames that the encoder had reduced: 0.8 to 3.4% of them, and 15% on seed 4.
