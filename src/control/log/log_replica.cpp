@@ -25,11 +25,13 @@ Task<std::vector<Result<std::size_t>>> LogReplica::merge_batches(std::vector<Com
   std::vector<Result<std::size_t>> results;
   std::size_t size = 0;
   for (const CommandBatch& batch : batches) {
-    if (size >= max_batch_size) {
+    const std::size_t cost =
+        estimate_size(batch) + (trust == BatchTrust::Untrusted ? verification_size : 0);
+    if (size > 0 && size + cost > max_batch_size) {
       size = 0;
       co_await timer_.sleep_for(100us);
     }
-    size += estimate_size(batch) + (trust == BatchTrust::Untrusted ? verification_size : 0);
+    size += cost;
     results.push_back(merge_and_save(batch, trust));
   }
   if (log_.get_change_count() != change_count) notify_listeners();
