@@ -49,8 +49,14 @@ Until it has, no second becomes idle, since an idle range in the future would hi
 | Check | Result |
 |---|---|
 | The script of T23-1, on real processes | None of 161 exported frames is from the hold |
-| `simulate-random --etcd-losses`, seeds 1 to 42 | No held frame is displayed or exported, and no live one is omitted |
+| Two shows that 56fe1517 recorded, with four estimated commands | The same shows, gaps and frame counts after the upgrade |
+| The same commands on the new code | No gap, where 56fe1517 has 21 s. `export` omits the first 8 frames of the second show as unconfirmed: its encoder started under the previous show's `live` |
+| `simulate-random --etcd-losses`, seeds 1 to 80 | No held frame is displayed or exported, and no live one is omitted. The checker ignores 2 s after a `live` |
+| An export that trusts only the marks; one that omits 3 s more | 2 of 12 seeds fail; 2 of 4 |
 | Lines of stage state, history and revocations, without the migration | 2,885, of which the history has 1,237. The goal was at most 2,800 |
 | Lines of the log itself, which also replicates the membership; of the migration | 2,484; 1,390 |
+
+Seed 50 fails `evicted_viewer_count`, also with `--stage-commands`, but no viewer is evicted. One is admitted during the hold, gets a late `Full` from another relay,
+and keeps its session. `EvictionDetector` requires a frame within 2 s, and does not know about holds.
 
 The history shrank least. Most of it decides which unrecorded seconds are gaps, and no stamp can describe a second without a recording.
