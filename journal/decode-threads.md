@@ -73,16 +73,21 @@ for 15 slices of 180,000 voxels (calculated). It releases them above 40 bytes fo
 Slices take 1.2 times their serial time for each round. Upsampling without slices gains 0.5 for each further thread, up to four.
 Both are fitted to the runs above, whose times with two and four threads vary by 30%.
 
-## The browser, not built yet
+## The browser
 WebAssembly threads need a `SharedArrayBuffer`, and so cross-origin isolation of the top-level page, which an embedded player cannot demand.
-They would also need a second build with atomics. One mechanism works everywhere: several decoder workers that share nothing.
+They would also need a second build with atomics. One mechanism works everywhere: several workers that share nothing.
 
-1. Start N instances of today's `decoder_worker.ts`. Slice S always goes to the same worker, so its delta reference stays there. Assign a
-   new slice to the worker with the least cost.
-2. Each worker gets the unsliced units and its slices' units, and a mask of the slices to display. It repeats the unsliced 5%.
-3. Each returns its own buffer, by transfer. The renderer copies them into one vertex buffer with `bufferSubData`.
-4. The client decides every slice's upsampling depth beforehand, as [selection by view](slice-format.md#decoding) does anyway. No slice then
-   depends on another's count, and the concatenation in slice order equals the native output.
-5. A worker's failure fails the frame, and resets the references of all.
+- Every worker gets the whole frame and decodes the trunk. Each computes the same assignment of slices, so nothing coordinates them. A slice
+  with a delta form stays with the worker that has its reference; the others go to the least loaded.
+- Whether a slice's upsampling fits the point budget depends on the real counts of the slices before it, which another worker has. I planned to let the
+  client's depths settle that, but a viewer without a pose has none. A worker therefore writes every candidate level, a third more points at most for a surface, and the
+  client's worker copies the ones that one decoder would have chosen.
+- After an error in one worker, the assignments may differ. The merge detects a missing or doubled slice, and the next frame in key form ends that.
 
-Rungs without slices would stay serial there, so this pays most once slices start at the first layer.
+Chromium, the band of [band-pictures](band-pictures.md) from 5 m with a limit of 500,000 points, eight cores of a busy machine. Medians of 4 s, from the request to the merged buffer:
+
+| Workers | 1 | 2 | 3 | 6 |
+|---|---|---|---|---|
+| ms | 52.6, 51.9 | 42.0 | 25.7, 27.8 | 27.5 |
+
+Two workers gain little, probably because delta forms pin a poor first assignment; that was not traced. Rungs without slices stay serial. The memory of several workers was not measured.

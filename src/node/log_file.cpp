@@ -121,7 +121,7 @@ Status LogFiles::File::drop_covered_batches(std::span<const CommandId> first_ids
   std::error_code error;
   if (std::filesystem::space(path, error).available < 2 * (records.size() + reserve_size))
     return {};
-  const Status status = write_file(path, as_byte_span(records));
+  Status status = write_file(path, as_byte_span(records));
   // A failure may follow the rename.
   if (!status && std::filesystem::file_size(path, error) != records.size()) return status;
   descriptor = FileDescriptor();

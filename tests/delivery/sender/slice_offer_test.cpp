@@ -18,11 +18,11 @@ TEST(SliceOffer, HasTheTrunkAndOneRungForEachTrack) {
   std::vector<int> layer_indices;
   for (const SliceOffer::Rung& rung : offer.get_rungs()) layer_indices.push_back(rung.layer_index);
   EXPECT_EQ(layer_indices, (std::vector{1, 3, 5, 7}));
-  EXPECT_NEAR(offer.get_trunk_size(Form::Key), (5000 + 20'000) / 8, 40);
+  EXPECT_NEAR(offer.get_trunk_size(Form::Key), (5000 + 20'000) / 8.0, 40);
   EXPECT_EQ(offer.get_rungs().front().sizes[0].get_value(0), 0);
   // Three layers of geometry and one track, without the superseded tracks.
-  EXPECT_NEAR(get_top_size(offer, 0), (8000 + 32'000 + 2 * 128'000) / 8, 60);
-  EXPECT_NEAR(get_top_size(offer, 0) - get_top_size(offer, 0, Form::Delta), 128'000 / 16, 10);
+  EXPECT_NEAR(get_top_size(offer, 0), (8000 + 32'000 + 2 * 128'000) / 8.0, 60);
+  EXPECT_NEAR(get_top_size(offer, 0) - get_top_size(offer, 0, Form::Delta), 128'000 / 16.0, 10);
 }
 
 TEST(SliceOffer, PredictsTheMissingLayersOfANewOrResizedSliceFromItsArea) {
