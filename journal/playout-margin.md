@@ -10,7 +10,7 @@ Two kinds of server jitter fed that margin. A temporary trace of every viewer's 
 
 1. **The encoder's time varies.** A relay with many viewers sends a base layer together with its detail, so the base layer's age contains the time of all layers. On real
    processes the spread (p75 minus p5) of that age was 30 ms when it left the relay, and 10 ms on the link. The simulator's encode time is constant, and there broadband
-   had 217 ms. With that time doubled and multiplied by a log-normal factor (sigma 0.45), which resembles the real one, it had 326 to 332. A machine whose encoder is steadier gives 260.
+   had 217 ms. With that time doubled and multiplied by a log-normal factor (sigma 0.45), which resembles the real one, it had 326 to 332. The machine that gave 260 probably had a steadier encoder.
 2. **A relay waited for layers that never came.** In heavy scenes, 2 to 14% of the frames were incomplete, since a parent relay had omitted their upper layers. `ViewerSender` waited for them until
    the viewer's deadline, and the detail of all later frames waited behind. The last layers left at an age of 141 ms at the median, but 305 at p90. The viewer took that for lateness and
    raised its delay, which moved the deadline, and so the next wait. On one run the delay on broadband climbed from 202 to 280 ms in 40 s with the new margin too.
@@ -19,7 +19,7 @@ The wait now ends after 60 ms if a later frame has its layers.
 
 ## WORLD-1: the late seconds
 
-The guess was that the time service's tighter bound lets the margin grow up to the deadline. That is a third of the cause. The table is for world.toml without events, at `cores_32` on real
+The guess was that the time service's tighter bound lets the margin grow up to the deadline. It is only part of the cause. The table is for world.toml without events, at `cores_32` on real
 processes, with both margins in one run and the relay's wait unchanged. It counts, per 1,000 frames, why the previous frame was held beyond 400 ms.
 
 | | Mean delay, ms | Arrived too late | Incomplete until its deadline | Decode started late | After a hidden or missing frame | Late seconds, % |
