@@ -35,9 +35,26 @@ nodes at nice 19 then made both kinds of viewer worse, so browser figures use th
 ## The baseline
 
 Two later changes of the harness, `0bf86dc` (frame age at the browser's own ticks) and `b3741e4` (Chromium's priority), made
-those figures incomparable with new ones. The baseline in [the performance page](../docs/performance/clients.md#browsers) is
+those figures incomparable with new ones. The baseline in [the first comparison](#the-first-comparison) is
 therefore `e416041`, which still has the previous release's codec, client core and rate control, with these changes:
 
 - The browser scoring of `a0e0e4b`, and those two commits.
 - `web/` from `d46c503`, with `codec/ladder.cpp` added to its WebAssembly sources.
 - `cubic`, Debian's default, instead of `bbr` in `tcp_stream.cpp`.
+
+## The first comparison
+
+The arena at `cores_8` with eight browsers: commit `7e82b40` against that baseline, on the seeds 20270201 to 20270203.
+
+| | This version: WebRTC | Baseline: WebSocket under CUBIC |
+|---|---|---|
+| Good seconds of browsers, % | 72.0, 88.1, 93.0 | 33.2, 61.6, 56.2 |
+| Good seconds of native viewers, % | 88.1, 91.4, 97.7 | 91.1, 97.9, 97.4 |
+| Browsers without the LTE trace, % | 78.1, 92.1, 98.3 | 32.8, 60.4, 55.7 |
+| Native viewers without it, % | 89.5, 92.8, 98.9 | 91.6, 99.1, 98.3 |
+| The browser on busy Wi-Fi: good seconds, % | 69, 83, 98 | 0, 8, 6 |
+| The same: Mbit/s | 15.2, 8.0, 14.5 | 2.5, 2.4, 3.7 |
+| Browsers' geometry error, mm | 4.3, 4.2, 3.9 | 8.1, 6.8, 7.9 |
+| Browsers' luma, dB | 31.0, 31.6, 31.3 | 30.1, 30.8, 29.6 |
+| Failed required criteria | None | P5; P3 and P5; none |
+| Time that the cores waited for their host, s | 388, 216, 6 | 521, 48, 67 |

@@ -67,7 +67,7 @@ Simulated arena, 240 viewers, with the varying encode time. Bad seconds are with
 The new margin costs about 0.1 points of good seconds, mostly freezes when a link's rate drops. No cohort mean of luma moved by over 0.02 dB, nor of geometry error by over 0.2%.
 
 **The send time does not help, and is not in the packets.** It would keep the servers' jitter from being multiplied, but nothing is multiplied any more: a frame that the encoder delays is as late as one that
-the link delays. Neither use of it gained in the table, nor on real processes (301 and 298 ms on broadband, against 304 and 287). It costs 2 bytes a packet.
+the link delays. Neither use of it gained in the table, nor on real processes (301 and 298 ms on broadband, against 304 and 287). It costs 2 bytes a packet. Commit `6aeb4d52` has the second use, ported to that day's code and only compiled; the next commit removes it.
 
 | Also tried | Result |
 |---|---|
@@ -101,3 +101,78 @@ So switches rise, and the longest audio gap often grows by one or two packets: a
 
 **Sound** now trails the playout time by 14 ms. A frame appears up to a refresh after that time, or later after a repair, so this centers their offset. It also gives audio packets 14 ms more, and holds the picture
 back that much less where a device's latency decides.
+
+## On real processes
+
+These runs precede `ae739f5f`, which adds a margin for a relay's stalls. Its effect on a quiet host's ages was not measured here.
+
+Commit `fb101104`, plus a first version of `2088fa85`, on a quiet virtual machine of 32 cores (AMD EPYC); seeds 101 and 102, one run each, all valid. The commit has many other changes since
+[the baseline](baseline-large-shows.md), whose figures come from another such machine. Only the first table isolates the margin: there, on commit `8c7f452b`, a quarter of the viewers of one
+cycle had each variant, and the relay still waited for omitted layers.
+
+| Seeds 21 and 22 | Broadband, ms | Worst other cohort but LTE | Bad seconds without LTE, % |
+|---|---|---|---|
+| Old margin | 363, 350 | 369, 368 | 8.2, 4.8 |
+| New margin, 2% missed, at most 280 ms | 317, 295 | 347, 344 | 8.8, 5.7 |
+
+| arena.toml, `cores_32` | Baseline | Now | Aim |
+|---|---|---|---|
+| Peak age on broadband, ms | 337, 338, 336 | **282, 278** | 222: **missed** |
+| The worst other cohort but LTE | 361, 364, 361 | **329, 328** | 325: **missed** |
+| Good seconds, % | 95.4, 92.7, 93.2 | **97.3, 97.9** | 98.6: **missed** |
+
+| Cohort | Good seconds, % | Peak age, ms | Switches a minute | Geometry error, mm | Luma, dB | Longest audio gap, ms |
+|---|---|---|---|---|---|---|
+| `broadband` | 98.8, 99.6 | 282, 278 | 10, 12 | 3.70, 3.62 | 32.78, 32.41 | 60, 60 |
+| `busy_wifi` | 97.8, 97.9 | 329, 328 | 40, 38 | 4.04, 4.02 | 32.16, 31.55 | 200, 220 |
+| `narrow_link` | 98.5, 99.2 | 323, 322 | 15, 19 | 4.05, 4.11 | 31.98, 31.52 | 160, 140 |
+| `household` | 97.5, 98.8 | 322, 321 | 40, 22 | 4.03, 3.92 | 32.50, 32.06 | 120, 180 |
+| `watch_party` | 98.2, 97.6 | 328, 328 | 32, 36 | 4.09, 4.14 | 32.19, 31.33 | 240, 380 |
+| `mobile` | 98.4, 98.8 | 324, 323 | 27, 28 | 3.71, 3.64 | 32.66, 32.03 | 140, 260 |
+| `recorded_lte` | 83.1, 84.0 | 342, 339 | 93, 76 | 4.55, 4.52 | 30.53, 30.16 | 1,040, 880 |
+| `weak_headset` | 96.0, 97.8 | 292, 281 | 25, 31 | 4.55, 4.53 | 31.59, 30.87 | 80, 60 |
+
+In the means over the seeds, no cohort lost luma against the baseline, and no geometry error rose by over 5%. **Audio gaps grew** on `broadband`, `narrow_link` and `weak_headset`, by 30 to 70 ms, and perhaps on `household`.
+
+### Where the arena's time goes
+
+Means over all viewers, in ms. The limit is that of broadband.
+
+| Phase | Baseline, seed 1 | Now | Its p99 | Limit | Kind |
+|---|---|---|---|---|---|
+| Sensors | 89.9 | 90.6, 87.9 | 109, 101 | 89 | Waits for the slowest camera |
+| Rig to encoder | 3.6 | 2.5, 3.2 | 12, 16 | 0.1 | Sends |
+| Fusion and encoding | 30.7 | 31.5, 30.3 | 22, 17 and 30 for its three steps on seed 101 | 8 | Computes: about 60 ms of CPU on 8 cores |
+| Backbone | 24.6 | 24.9, 27.7 | 63, 66 | 19 | Sends: 65% of the viewers at 5 ms, and 35% at 45 |
+| Relay | 6.7 | 4.7, 5.1 | 24, 25; 124 before | 1.5 | Sends |
+| Access link | 40.1 | 40.7, 41.5; 24 on broadband | 120, 121 | 22 | Sends |
+| **Playout margin** | **84.7** | **43.5, 39.1**; 34, 25 on broadband | 112, 112 | 0 | Waits |
+| Decoding | 23.8 | 24.7, 24.9 | 40, 39 | 11 | Computes; the limit is for two threads |
+| Refresh | 6.7 | 6.8, 6.8 | 14, 14 | 7 | Waits for the display |
+| **First displayed** | **311** | **270, 266**; 246, 239 on broadband | 334, 335 | 158 | |
+
+The median frame reached half of the relays 13 and 18 ms after its publication, and 90% and all of them after 54 and 57, as their distance explains. The slowest 1% needed 50 and 61 ms, and 70 to 76.
+The machine computed for 42% of its time, spent 10% in the kernel and 0.1% waiting for the disk, and was idle for 48%. Yet the encoders' threads waited for a CPU for 6.5 cores' worth, as long as they computed.
+
+**What stands in the way.** With no margin at all, broadband's frames would be first displayed at a mean of 212 ms, and so peak at about 240. The aim of 222 needs faster steps, not a shorter wait:
+
+1. Fusion and encoding are 23 ms above their limit, and their variation adds to the margin. Their wait for a CPU on a half-idle machine is not explained.
+2. Decoding starts when the last layer has arrived. Starting it earlier would overlap about 7 ms with the transfer (an estimate), but needs a decoder that takes a frame in two calls. It was not built.
+3. The most frequent bad seconds outside LTE are freezes at the two relay failures, which the old margin could cover, and on one seed at the cut at 22 s. They need a faster failover and smaller frames after a cut.
+
+### world.toml without its events
+
+| | Before, three seeds | Now |
+|---|---|---|
+| Good seconds of all viewers, % | 58 to 61 | 82.4, 78.8 |
+| Late seconds, % | 15 to 17 | 6.8, 7.3 |
+| Good seconds 140 ms away, % | 25, 47, 32 | **28, 30**; the aim of 90 is **missed** |
+| Their bad seconds: late; too little detail; too few frames, % | | 35, 32; 27, 27; 8, 8 |
+
+140 ms away, every second is good until 10 s, and 6 to 22% from 20 s on, with 2,000 viewers and three performers. The 21 relays, the encoders and the load generator then share the 32 cores. The means are 90 ms for the
+sensors, 46 and 43 until the last layer is encoded, 12 in the relay, 26 on the link and 24 for decoding. With 145 ms of backbone, a frame is ready at 341 ms on average, and is late from 367 on. No margin is left to remove.
+The simulator, whose nodes share no cores, had 100% there with 300 viewers and a varying encode time.
+
+### Browsers
+
+With `--scale cores_8 --browser-viewers 8` and without LTE, browsers had 99.2 and 98.2% good seconds, and native viewers 99.3 and 98.9%. That meets the aim of 2 points.
