@@ -27,5 +27,5 @@ while a ticket is contested, so those rules are unchanged, and an uncontested se
 The first version made every starting relay wait 600 ms for its leases. The first acknowledgment now says whether there are any.
 
 ## Results
-`SlotInvariantTest` moves, tries and removes viewers under random partitions: the viewers never exceed the slots, and in the end every slot is sold. The eleven expected failures of T25-1 and T25-3 pass.
+`SlotInvariantTest` moves, tries and removes viewers under random partitions: the viewers never exceed the slots, and in the end every slot is sold. The expected failures of T25-1 and T25-3 pass.
 A relay with 100 viewers sends its registrars under 2 kB in two seconds; the old test allowed 40 kB.

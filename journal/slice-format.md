@@ -51,7 +51,7 @@ to no slice: they are the surroundings that `Region::start_slice` already uses. 
 
 A sliced geometry unit gets a delta form: a range-coded flag for each of its cells, 1 if all of the cell's nodes at that level equal the
 reference's, and then the other cells' occupancy, with the repeated cells as surroundings. Its reference is the same unit of the previous
-frame. Layer kind 3 and the next flag bit of the header are reserved for [held slices](repeated-cells.md#held-slices), and are errors until then.
+frame. Layer kind 3 and the next flag bit of the header are errors. They were meant for held slices, which became [empty delta forms](repeated-cells.md#the-codec).
 
 ## What the encoder publishes
 Relays never decode. `EncodedLayer` of layer 1 gets a table, which travels on the backbone only and is not archived:
