@@ -288,11 +288,12 @@ void ViewerClient::request_directory(const RelaySession& primary) {
 void ViewerClient::handle_timeout(TimePoint now) {
   last_timeout_time_ = now;
   if (now >= reconciler_.get_next_timeout()) update_sessions(now);
+  stage_forwarder_.handle_timeout(now);
   visit_receivers([&](MediaReceiver& receiver) { receiver.handle_timeout(now); });
 }
 
 TimePoint ViewerClient::get_next_timeout() const {
-  TimePoint timeout = reconciler_.get_next_timeout();
+  TimePoint timeout = std::min(reconciler_.get_next_timeout(), stage_forwarder_.get_next_timeout());
   visit_receivers([&](const MediaReceiver& receiver) {
     timeout = std::min(timeout, receiver.get_next_timeout());
   });

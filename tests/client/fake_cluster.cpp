@@ -270,6 +270,8 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
   } else if (const auto request = parse_message<JoinRequest>(message)) {
     ++join_request_count;
     if (!ignores_join_requests) handle_join(id + 1, session, *request);
+  } else if (parse_message<StageProofRequest>(message)) {
+    ++proof_request_count;
   } else if (parse_message<DirectoryRequest>(message)) {
     send_directory(id + 1, *session.relay);
   } else if (session.sender) {

@@ -98,6 +98,7 @@ class FakeCluster : public Transport {
   std::vector<TimePoint> refusal_times;  // Of those handshakes.
   bool ignores_join_requests = false;
   int join_request_count = 0;
+  int proof_request_count = 0;
   int activation_count = 0;
   int trial_count = 0;  // The activations that asked for only the base layer.
   std::optional<ViewerClient> client;

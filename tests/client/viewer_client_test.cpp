@@ -146,6 +146,21 @@ TEST_F(ViewerClientTest, FutureTimestampIsNeitherDisplayedNorBlocking) {
   EXPECT_LE(cluster.measure_freeze(2s), 250ms);
 }
 
+TEST_F(ViewerClientTest, RequestsAStageProofOnlyIfItsRelaysDisagreeForLong) {
+  const auto set_first_state = [&](StageState state) {
+    cluster.relays[0].status.stage_state = state;
+    cluster.broadcast_status(cluster.relays[0]);
+  };
+  set_first_state(StageState::Hold);
+  cluster.run_for(100ms);
+  set_stage_state(StageState::Hold);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.proof_request_count, 0);
+  set_first_state(StageState::Rehearsal);
+  cluster.run_for(280ms);
+  EXPECT_GT(cluster.proof_request_count, 0);
+}
+
 TEST_F(ViewerClientTest, HoldAndEndCauseNoFailover) {
   set_stage_state(StageState::Hold);
   cluster.run_for(5s);
