@@ -191,6 +191,40 @@ TEST_F(ControlServiceTest, AnEncodersOrArchiveNodesKeyCannotRevokeATicket) {
   EXPECT_TRUE(list_revoked_tickets(get_stored_log()).empty());
 }
 
+// The signature covers the known commands only through the receiver's own hash of them.
+TEST_F(ControlServiceTest, ANodeSavesNoAlteredCopyOfAKnownCommand) {
+  const std::vector<CommandBatch> run = sign_run(1, {make_revocation("a"), make_revocation("b")});
+  const CommandBatch altered{
+      run[0].first_id, {make_revocation("forged"), run[1].commands[0]}, run[1].signature};
+  MemoryLogStorage storage({});
+  LogReplica replica(make_test_log(), &storage);
+  ASSERT_TRUE(replica.merge_batch(run[0]));
+  ASSERT_TRUE(replica.merge_batch(altered));
+  EXPECT_TRUE(storage.disk.batches == run);
+
+  // A restart reads two files, so it may merge the batches in another order.
+  CommandLog loaded = make_test_log();
+  merge_trusted_batches(loaded, {storage.disk.batches.rbegin(), storage.disk.batches.rend()});
+  EXPECT_EQ(list_revoked_tickets(loaded), (Names{"a", "b"}));
+}
+
+TEST_F(ControlServiceTest, AGenuineCheckpointAuthenticatesNoForgedRecordOfItsRuns) {
+  CommandLog log = make_test_log();
+  const Command settings = make_settings_command(log, {"side"}, min_command_time);
+  ASSERT_TRUE(log.merge_batch(sign_run(1, {settings})[0]));
+  const CommandBatch checkpoint = sign_run(2, plan_record_checkpoint(log).commands)[0];
+  const Command removal =
+      make_removal_command(log, {CommandKind::StageSettings, "main"}, get_wall_time());
+  const ImportRequest request{
+      .holder_name = "relay",
+      .foreign_batches = {sign_run(1, {removal}, Role::Relay)[0], checkpoint}};
+  ASSERT_EQ(send_node_request(Role::Relay, "relay", control_routes::import_records,
+                              serialize_fields(request)),
+            200);
+  EXPECT_NE(find_stage(get_stored(), "main"), nullptr);
+  EXPECT_NE(find_stage(get_stored(), "side"), nullptr);
+}
+
 TEST_F(ControlServiceTest, AnUnsignedBackupCannotRefuseTheTicketsThatAreStillValid) {
   const Command checkpoint{
       .key = {CommandKind::RevocationCheckpoint},

@@ -41,8 +41,11 @@ Task<std::vector<Result<std::size_t>>> LogReplica::merge_batches(std::vector<Com
 Result<std::size_t> LogReplica::merge_and_save(const CommandBatch& batch, BatchTrust trust) {
   Result<std::size_t> count = log_.merge_batch(batch, trust);
   if (!count || *count == 0 || storage_ == nullptr) return count;
-  storage_->append_batch(batch);
-  if (std::ranges::any_of(batch.commands, is_checkpoint)) compact_storage();
+  // The signature does not cover this copy of the known commands, and a restart trusts the disk.
+  const auto commands = std::span(batch.commands).last(*count);
+  const CommandId first_id{batch.first_id.run, batch.get_last_id().sequence - *count + 1};
+  storage_->append_batch({first_id, {commands.begin(), commands.end()}, batch.signature});
+  if (std::ranges::any_of(commands, is_checkpoint)) compact_storage();
   return count;
 }
 

@@ -170,8 +170,10 @@ Result<std::vector<Copy>> list_copies(const ImportRequest& request, const Docume
     copies.push_back({*std::move(snapshot)});
   }
   if (!request.foreign_batches.empty()) {
-    CommandLog log(signer);
-    merge_trusted_batches(log, request.foreign_batches);
+    CommandLog unfiltered_log(signer), log(signer);
+    merge_trusted_batches(unfiltered_log, request.foreign_batches);
+    // No signature of a covered batch is verified, so its records must come from the checkpoint.
+    merge_trusted_batches(log, unfiltered_log.list_missing_batches({}));
     copies.push_back(
         {extract_records(log), std::ranges::all_of(log.get_runs(), [&](const auto& run) {
            return log.has_valid_signature(run.second);
