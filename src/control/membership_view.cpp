@@ -85,8 +85,11 @@ bool MembershipView::update_stage(const StageName& name, bool defers_live) {
         default_stage->state_change_time != ClusterTime())
       stage = *default_stage;
     apply_stage_commands(*stage, log_);
-    stage->is_removed = is_removed;
     const StageRecord* previous = find_stage(membership_, name);
+    // A checkpoint may drop every known command before the later ones arrive.
+    if (!stage->log.pointer && previous != nullptr)
+      apply_stage_commands(*stage, get_stage_log(previous->log).get_entries());
+    stage->is_removed = is_removed;
     if (defers_live && !is_removed && stage->state == StageState::Live &&
         (previous == nullptr || previous->state != StageState::Live)) {
       deferred_stages_.insert(name);

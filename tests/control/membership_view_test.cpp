@@ -1,6 +1,7 @@
 #include "control/membership_view.h"
 
 #include "control/log/record_commands.h"
+#include "control/log/stage_log.h"
 #include "control/log/test_log.h"
 
 namespace voxcast {
@@ -63,6 +64,30 @@ TEST_F(MembershipViewTest, AStageGoesOnAirOnlyOnceTheNodeHasCaughtUp) {
   EXPECT_TRUE(view.apply_changes({}));
   EXPECT_EQ(membership.stages.at(0).state, StageState::Live);
   EXPECT_TRUE(apply_command(make_settings_command(log, {"main", StageState::Hold}, 2s), true));
+}
+
+TEST_F(MembershipViewTest, AHoldOutlastsACheckpointThatArrivesBeforeTheLaterCommands) {
+  apply_command(make_settings_command(log, {"main", StageState::Live}, 1s));
+  CommandLog source = make_test_log();
+  copy_missing_commands(log, source);
+  constexpr RunId first_run = 2, last_run = first_run + retained_stage_command_count;
+  for (RunId run = first_run; run <= last_run; ++run) {
+    StageEntry entry{.wall_time = run * 1s, .command = {StageState::Hold}};
+    if (run > first_run) entry.parents = {run - 1};
+    const CommandBatch batch = sign_run(run, make_stage_batch("main", entry).commands)[0];
+    ASSERT_TRUE(source.merge_batch(batch));
+    if (run == first_run) ASSERT_TRUE(log.merge_batch(batch));
+  }
+  view.apply_changes(log.take_changed_keys());
+  ASSERT_EQ(membership.stages.at(0).state, StageState::Hold);
+
+  ASSERT_TRUE(log.merge_batch(sign_run(last_run + 1, plan_record_checkpoint(source).commands)[0]));
+  view.apply_changes(log.take_changed_keys());
+  EXPECT_EQ(membership.stages.at(0).state, StageState::Hold);
+
+  copy_missing_commands(source, log);
+  view.apply_changes(log.take_changed_keys());
+  EXPECT_EQ(get_state_version(membership.stages.at(0)).command_id, last_run);
 }
 
 }  // namespace
