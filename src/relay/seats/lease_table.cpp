@@ -73,7 +73,9 @@ void LeaseTable::take_free_slot(Lease& lease) {
 void LeaseTable::start_session(Seat seat, bool is_new_viewer) {
   trim_ticket(seat);
   Lease& lease = leases_[seat.key];
-  seat.hold = is_new_viewer ? SlotHold::Held : lease.seat.hold;
+  // A viewer that replaces its own session has passed no check of the free slots.
+  seat.hold = is_new_viewer && !lease.seat.has_session() ? SlotHold::Held : lease.seat.hold;
+  if (is_new_viewer && lease.seat.has_session()) seat.home = lease.seat.home;
   if (seat.state == SeatState::Trial) seat.primary_time = lease.seat.primary_time;
   if (lease.seat.has_session()) seat.media_start_time = lease.seat.media_start_time;
   if (seat.home == own_name_ && !lease.seat.home.empty()) seat.home = lease.seat.home;

@@ -76,6 +76,19 @@ TEST(AdmissionBudget, BusyRelayRedirectsOnlyANewViewerThatAllowsIt) {
   EXPECT_EQ(join_relay(make_request(3, true), true), JoinResult::Admitted);
 }
 
+// Two held slots would make the registrars release the home's, which would be sold again.
+TEST(AdmissionBudget, ViewerInTheReserveGainsNoSlotByRejoiningWithItsTicket) {
+  AdmissionBudget budget({.max_viewer_count = 2}, "own");
+  ASSERT_EQ(budget.reserve_session(make_request(1)).result, JoinResult::Admitted);
+  AdmissionRequest failover = make_request(2, true);
+  failover.home_relay = "other";
+  ASSERT_EQ(budget.reserve_session(failover).result, JoinResult::Admitted);
+  ASSERT_EQ(budget.reserve_session(make_request(2)).result, JoinResult::Admitted);
+  budget.update_leases({});
+  EXPECT_EQ(budget.get_seat({"2", 2}).hold, SlotHold::None);
+  EXPECT_EQ(budget.get_home({"2", 2}), "other");
+}
+
 TEST(AdmissionBudget, WithholdsFreedCapacityAtOnce) {
   AdmissionBudget budget({.max_viewer_count = 2});
   budget.release_session({}, budget.reserve_session(make_request(1)).reservation_id,
