@@ -123,7 +123,7 @@ TEST(FrameEncoderTest, OutputIsIndependentOfInputOrderAndThreads) {
     for (int index = 0; index < task_count; ++index) threads.emplace_back(task, index);
   };
   // Few slices are divided into further tasks. The last frames are at rest.
-  for (const std::size_t voxels_per_slice : {15000, 3000}) {
+  for (const std::size_t voxels_per_slice : {15000, 9000, 3000}) {
     FrameEncoderOptions options{.voxels_per_slice = voxels_per_slice, .has_fast_forms = true};
     FrameEncoder serial(options);
     options.parallel_for = run_on_threads;
