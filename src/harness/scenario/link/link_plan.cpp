@@ -13,7 +13,7 @@ constexpr double min_varying_rate_mbps = 5;
 constexpr double max_varying_rate_mbps = 80;
 
 // Ends state's validity at the next boundary of interval. Returns whether interval is in effect.
-bool track_interval(LinkState& state, Interval interval) {
+bool track_interval(LinkConditions& state, Interval interval) {
   const RunTime time = state.validity.begin;
   if (time >= interval.end) return false;
   const bool has_begun = time >= interval.begin;
@@ -21,7 +21,7 @@ bool track_interval(LinkState& state, Interval interval) {
   return has_begun;
 }
 
-void apply_change(LinkState& state, const LinkChange& change) {
+void apply_change(LinkConditions& state, const LinkChange& change) {
   const RunTime time = state.validity.begin;
   for (const RunTime edge : {change.ramp.interval.begin, change.ramp.interval.end}) {
     if (track_interval(state, {edge, edge + change.ramp.duration})) {
@@ -38,7 +38,7 @@ void apply_change(LinkState& state, const LinkChange& change) {
   if (change.downlink_trace) state.parameters.downlink_trace = change.downlink_trace;
 }
 
-void set_downlink_rate(LinkState& state, const LinkPlan& plan) {
+void set_downlink_rate(LinkConditions& state, const LinkPlan& plan) {
   const LinkParameters& parameters = state.parameters;
   state.rate_mbps = parameters.downlink_mbps;
   Random random = Random(plan.seed).derive_stream("rate");
@@ -59,7 +59,7 @@ void set_downlink_rate(LinkState& state, const LinkPlan& plan) {
 
 // Returns the mean rate over the rate_redraw_interval that starts with state, or ends at end_time
 // if that is earlier.
-double get_trace_rate_mbps(const LinkState& state, RunTime end_time) {
+double get_trace_rate_mbps(const LinkConditions& state, RunTime end_time) {
   const CapacityTrace& trace = *state.parameters.downlink_trace;
   const Duration position =
       std::clamp<RunTime>(end_time - rate_redraw_interval, 0us, state.validity.begin) +
@@ -71,8 +71,8 @@ double get_trace_rate_mbps(const LinkState& state, RunTime end_time) {
 
 }  // namespace
 
-LinkState get_link_state(const LinkPlan& plan, bool is_downlink, RunTime time) {
-  LinkState state{.validity = {time}, .parameters = plan.parameters};
+LinkConditions get_link_state(const LinkPlan& plan, bool is_downlink, RunTime time) {
+  LinkConditions state{.validity = {time}, .parameters = plan.parameters};
   for (const LinkChange& change : plan.changes) apply_change(state, change);
   for (const LinkInterruption& interruption : plan.interruptions) {
     if (interruption.is_downlink == is_downlink && track_interval(state, interruption.interval)) {
@@ -104,7 +104,7 @@ Duration get_min_one_way_delay(const LinkPlan& plan) {
 double get_min_fair_share_mbps(const LinkPlan& plan, Interval interval, int viewer_count) {
   double min_share_mbps = std::numeric_limits<double>::infinity();
   for (RunTime time = std::max(interval.begin, RunTime{}); time < interval.end;) {
-    const LinkState state = get_link_state(plan, true, time);
+    const LinkConditions state = get_link_state(plan, true, time);
     if (state.is_dropping || state.is_stalled) return 0;
     const bool has_trace = state.parameters.downlink_trace != nullptr;
     const double rate_mbps =

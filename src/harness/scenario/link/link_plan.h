@@ -37,7 +37,7 @@ struct LinkPlan {
 };
 
 // One direction of a link while nothing about it changes.
-struct LinkState {
+struct LinkConditions {
   Interval validity{0us, 0us};
   LinkParameters parameters;  // downlink_trace is null for the uplink.
   double rate_mbps = 0;       // Of this direction, with the rate_sigma factor.
@@ -47,7 +47,7 @@ struct LinkState {
   int cross_flow_count = 0;
 };
 
-LinkState get_link_state(const LinkPlan& plan, bool is_downlink, RunTime time);
+LinkConditions get_link_state(const LinkPlan& plan, bool is_downlink, RunTime time);
 
 // Returns half of the lowest rtt_ms that the link ever has.
 Duration get_min_one_way_delay(const LinkPlan& plan);

@@ -5,7 +5,7 @@
 namespace voxcast {
 
 std::optional<RunTime> LinkQueue::enqueue_packet(RunTime now, int size) {
-  const LinkState& state = get_state(now);
+  const LinkConditions& state = get_state(now);
   for (; !packets_.empty() && packets_.front().departure_time <= now; packets_.pop_front()) {
     queued_size_ -= packets_.front().size;
   }
@@ -36,7 +36,7 @@ void LinkQueue::serialize_packet(RunTime now, int size) {
   drain_time_ = std::max(drain_time_, now);
   double remaining_bits = 8.0 * size;
   while (drain_time_ < infinite_run_time) {
-    const LinkState& state = refresh_state(exit_state_, drain_time_);
+    const LinkConditions& state = refresh_state(exit_state_, drain_time_);
     if (!state.is_stalled && state.parameters.downlink_trace) {
       if (serialize_on_trace(state, size)) return;
     } else if (!state.is_stalled) {
@@ -54,7 +54,7 @@ void LinkQueue::serialize_packet(RunTime now, int size) {
   }
 }
 
-bool LinkQueue::serialize_on_trace(const LinkState& state, int size) {
+bool LinkQueue::serialize_on_trace(const LinkConditions& state, int size) {
   const CapacityTrace& trace = *state.parameters.downlink_trace;
   if (std::exchange(positioned_trace_, &trace) != &trace) trace_position_ = 0;
   const std::int64_t expired_size =

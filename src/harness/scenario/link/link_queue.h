@@ -13,7 +13,7 @@ class LinkQueue {
  public:
   LinkQueue(const LinkPlan& plan, bool is_downlink) : plan_(plan), is_downlink_(is_downlink) {}
 
-  const LinkState& get_state(RunTime now) { return refresh_state(entry_state_, now); }
+  const LinkConditions& get_state(RunTime now) { return refresh_state(entry_state_, now); }
   // Returns when the packet's last byte leaves, or nothing if an outage, the MTU, the policer or a
   // full buffer drops it. now must not decrease.
   std::optional<RunTime> enqueue_packet(RunTime now, int size);
@@ -26,18 +26,18 @@ class LinkQueue {
     int size;
   };
 
-  const LinkState& refresh_state(LinkState& state, RunTime time) const {
+  const LinkConditions& refresh_state(LinkConditions& state, RunTime time) const {
     if (!state.validity.contains(time)) state = get_link_state(plan_, is_downlink_, time);
     return state;
   }
   bool consume_policer_tokens(RunTime now, int size);
   void serialize_packet(RunTime now, int size);
-  bool serialize_on_trace(const LinkState& state, int size);
+  bool serialize_on_trace(const LinkConditions& state, int size);
 
   const LinkPlan& plan_;
   bool is_downlink_;
-  LinkState entry_state_;
-  LinkState exit_state_;
+  LinkConditions entry_state_;
+  LinkConditions exit_state_;
   std::deque<QueuedPacket> packets_;
   std::int64_t queued_size_ = 0;
   RunTime drain_time_{};
