@@ -24,4 +24,10 @@ The failure did not recur, but the last run shows a probable cause. The harness 
 such a frame counts as lacking base quality. Five viewers, all of them decoding ones, had 14 such seconds around a relay's pause, up to four in a row, while they
 displayed 28 to 31 frames a second. The failed run had 7 such seconds.
 
-The harness records detail only from the root relays of two regions. Why it missed these layers was not traced, and no fix was tried.
+The harness records detail only from the root relays of each region, and base layers from the encoders. With 10 relays, 4 encoders and two relays paused every 6.5 s, on 6 overloaded cores, 36 displayed
+frames lacked their recorded detail (0.05%; 0.12% before the changes to the backbone). For all of them the recording had the base layer alone, while viewers of one or two relays displayed four to six layers, at most
+0.3 s in a row and mostly within a second after a pause began or ended. So those relays had detail of a stream that none of the harness's sources forwarded. Whether they took it from an encoder themselves, or the harness was
+changing its source, was not determined.
+
+A decoding viewer's frame is then scored as lacking base quality, since its checksum cannot be verified. That is the likely ARENA-1, and no fault of the product; the run with 3.5 fps itself cannot be checked.
+It is not fixed. A subscription to every relay or to the encoders' fine layers would change the load under test, and scoring unverified frames as good would weaken the check.

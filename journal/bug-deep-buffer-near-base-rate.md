@@ -36,6 +36,21 @@ Simulated: 24 viewers whose base layers and audio need about 10 Mbit/s, on one r
 The queue's own shape did not separate the cases: a download's slow start is as abrupt as a rate drop. The last condition is evaluated for each frame, so a link that
 recovers ends the window at once, which the first attempt's limit did not. Without a pull toward one frame rate, the windows kept the ratios that they started with.
 
+## With several relays
+
+With three relays the window gained nothing: 2.7 fps on average, as before. Each viewer took the late frames for a stall and tried other relays. Their streams added audio to the queue, and
+each new sender took that queue for its path's delay.
+
+| The viewer starts no trial while | Mean fps | Runs that keep 15 fps from 6 s after the drop |
+|---|---|---|
+| The primary's and the candidate's round trips exceed 500 ms | 9.4 | 0 of 4 |
+| All answers are 150 ms late, and the primary has frames | 21.8 | 6 of 6 |
+| The same, and only in a stall | 18.5 | 3 of 6 |
+| **All answers are 150 ms late, and the primary reports an active window** | 17.0 | 4 of 6 |
+
+The second row was rejected: behind any such queue, a viewer then stayed with a relay that had lost its source until that relay said so. The relay's report arrives a second late, after some
+viewers have already moved.
+
 ## Why no budget for each address
 
 The design review proposed one budget for the viewers behind an address. It was not built. A venue's viewers are spread over the relays, and over each relay's threads, so a budget

@@ -21,4 +21,8 @@ misses the baseline, and changes every viewer's response to jitter. Neither was 
 **The baseline does not reproduce.** 3673ebda, which recorded the 0.79%, has 1.07% on seeds 1 to 10, 1.27% on 101 to 110 and 1.51% on 5001 to 5012.
 So about half of the difference is no regression. From seed 5001, the parent of bea00187 has 2.02%, d0219de 1.60% and 52c9b59 2.13%; no single commit was found.
 
+**Hidden frames.** With the measured playout margin, the file had 2.75% on seeds 1 to 4, mostly freezes of 111 ms. A frame that had waited 49 ms for its repair was hidden, and only then
+did its successor's decode start. A frame is now hidden only if its successor is ready within 86 ms of the last display: 1.06%. Starting the decision one decode earlier gave 1.3 to 1.8%.
+Subtracting half of the jitter estimate from the queue gave a further 0.35 points, but cost links with heavy jitter 2 points, and was again not kept.
+
 **Tests.** `SlowChurnHasNoMoreBadSecondsThanTheBaseline`. Whether the six seeds of `SlowSharedLinksAreNoWorseThanTheBaseline` detect it changes with unrelated timing.

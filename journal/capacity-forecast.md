@@ -43,12 +43,35 @@ So the estimator gains most, and for free; headroom gains the rest and costs det
 
 - **The service rate on every link** was rejected on paper: it counts jitter as a lack of capacity, which would cost a steady link of 5 Mbit/s a tenth of its rate.
 - **A memory of 150 ms** took busy Wi-Fi from 14 to 22 switches a minute, and from 29.9 to 29.5 fps: one jitter peak halved the forecast. A memory of 2 s gave Wi-Fi 4 switches and
-  LTE 18% bad seconds. Limiting what one long wait counts made 250 ms right for both.
+  LTE 18% bad seconds. With a limit on what one long wait counts, 170 ms suits both.
 - **A low quantile of c² / (c + 1.5 Mbit/s),** for noise that is additive, gave 4% coarse seconds. The waits of small frames lower the service rate, which shrinks the frames further. So the
-  quantile is at least 0.7 of the rate.
+  quantile is at least 0.6 of the rate.
 - **A linear limit in flight** (what drains within 70 to 90% of the slack) gained nothing on LTE, and gave Wi-Fi 24 to 47 switches.
 - **The trains' variation alone** as the sign of a varying link cost a steady link that delivers in batches of 12 ms a third of its rate. Both rates must vary, and
   the first 800 ms do not count.
+- **A mean change of 5% to 10% as the range from steady to varying** was tuned on LTE and Wi-Fi, and was on main for half an hour. A steady link with 120 ms of jitter then counted
+  as varying: 6.4% bad seconds and 34.5 dB, against 2.3% and 35.8 dB without any forecast. With 10% to 15% it has 2.0% and 35.7 dB on other seeds, and LTE loses half a point.
+
+## Result
+
+Seeds 21 to 23, which tuned nothing before this table; 100 viewers, on each trace. The new side also has bitstream version 3 and the new playout margin, and a memory of 250 ms with a
+low quantile of 0.7. The final 170 ms and 0.6 gained about one more point on the first trace.
+
+| Trace | Bad seconds, % | Geometry error, mm | Luma, dB | Longest audio gap, s |
+|---|---|---|---|---|
+| `Verizon-LTE-short.down` | 23.2 to 15.8 | 3.67 to 4.01 | 31.35 to 30.95 | 1.3 to 0.9 |
+| `Verizon-LTE-driving.down` | 17.9 to 13.2 | 3.59 to 3.65 | 31.83 to 31.83 | 8.5 to 8.6 |
+| `ATT-LTE-driving.down` | 21.8 to 17.9 | 3.66 to 3.72 | 31.57 to 31.53 | 2.4 to 2.4 |
+| `Verizon-LTE-driving.up` | 25.0 to 20.6 | 3.66 to 3.78 | 31.61 to 31.57 | 24 to 13 |
+| `TMobile-LTE-short.up` | 2.9 to 2.4 | 3.48 to 3.48 | 32.10 to 32.18 | 0.8 to 0.7 |
+| `TMobile-UMTS-driving.down` | 46.2 to 42.3 | 4.79 to 4.77 | 28.50 to 28.13 | **7.7 to 15** |
+| `Verizon-EVDO-driving.down` | 94.9 to 93.2 | 10.2 to 10.3 | 25.10 to 25.03 | **18 to 30** |
+
+The longer audio gaps on the two 3G traces were not traced. On the first trace, base layers alone now fail 9.9% of the seconds on timing, and the product 12 to 13%. Further gains need
+a smaller base layer, or more time before the deadline.
+
+On real processes, with 30 LTE viewers on 8 cores of a busy machine, one run each: 70.9% good seconds before, and 76.5% after. Seconds that failed on timing fell from 26% to 16%. Those that
+only lacked detail rose from 3% to 7%; in a further run, about half of these fell into seconds in which the encoder shed layers.
 
 ## What it replaces
 
@@ -58,7 +81,8 @@ and 30 switches; with the old rule 0.25% and 11; with the forecast 0.18% and 14.
 ## Scene cuts
 
 At the arena's cut from one performer to four, the median frame grew from 29 to 116 KB at once, since the rate of the previous heavy scene was still allowed.
-A rate that the content does not use now falls to 1.5 times its use, but not below 8 Mbit/s, and grows again by 9% a frame.
+A rate that the content does not use now falls to 1.5 times its use, but not below 8 Mbit/s, and grows again by 9% a frame. The simulator has no bad seconds at that cut
+with or without this, and no run on real processes measured it by itself.
 
 ## Padding
 
