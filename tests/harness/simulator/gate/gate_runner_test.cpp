@@ -5,8 +5,6 @@
 
 #include <gmock/gmock.h>
 
-#include "support/expected_failure.h"
-
 namespace voxcast {
 namespace {
 
@@ -73,10 +71,7 @@ TEST(Gate, SlowChurnHasNoMoreBadSecondsThanTheBaseline) {
       run_gate({.scenario_paths = {scenario_directory + "/" + name + ".toml"}, .seed_count = 4});
   ASSERT_TRUE(result) << result.error().message;
   const SampleStatistics& stored = baseline->at(name).at("bad%");
-  VOXCAST_EXPECT_FAILURE("CHURN-1", [&] {
-    EXPECT_LE(result->summary.at(name).at("bad%").mean,
-              stored.mean + 2 * std::sqrt(stored.variance));
-  });
+  EXPECT_LE(result->summary.at(name).at("bad%").mean, stored.mean + 2 * std::sqrt(stored.variance));
 }
 
 }  // namespace
