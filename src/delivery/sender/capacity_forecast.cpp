@@ -15,7 +15,7 @@ constexpr Duration service_smoothing_time = 170ms;
 constexpr double max_slowdown = 2;
 constexpr Duration max_extra_wait = 20ms;
 
-constexpr double sustainable_fraction = 0.82;
+constexpr double sustainable_fraction = 0.78;
 // The low quantile lies max_shortfall below the mean, or at min_low_fraction of a slower link.
 constexpr double max_shortfall = to_bytes_per_second(1.5);
 constexpr double min_low_fraction = 0.6;
