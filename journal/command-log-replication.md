@@ -27,24 +27,38 @@ The prototype's benchmark had no sockets, and modelled the push. 2f192839 remove
 | A slice ended only after it had reached 16 KiB, so it was two batches | The thread's CPU time between calls of `epoll_wait` | Median step 3.7 to 1.9 ms, longest 7.6 to 5.3 ms, on a busy machine |
 | A viewer no longer paged through the relays at a command, but fetched 3 to 10 stage proofs of 700 B, since its relays disagreed for some milliseconds | The sizes of its packets, on a stage without a rig | It waits 200 ms. With a rig, 0.2 to 0.4 kB remain. A hold that crosses a partition only through viewers is that much later |
 | A root answered a confirmation as soon as its own wait for a slow child ended, so the operator asked many relays | 1.7 MB for a hold at 300 relays | A report says whether it is complete. Not measured alone |
+| A node saved the unverified known part of a batch, an import accepted a forged record in a covered run, and a checkpoint could precede a stage's retained commands | A review | d38c6cb6 and 899f37b3 |
 | 1,000 relays that started together, on 14 cores of a machine with a load of 100 to 300, did not all become ready in 99 s, and sent 1 GB | The benchmark | See below |
 
 **The start.** I guessed that pages were being retransmitted. A sample of the packets showed handshakes: 25% of the packets and most of the bytes. Each change of the
 nodes moves parents and timebase sources. The old control nodes were slow enough to merge many joins into one change, and the log delivered each. At 400 relays on five
 shared cores, the log took 284 s of the relays' CPU and had not finished after 75 s; the old code took 175 s and 52 s. A node now lengthens its interval for changes of
-nodes while they keep coming. That overloaded run was not repeated.
+nodes while they keep coming. That overloaded run was not repeated; on 32 quiet cores, 1,000 relays are now ready after 8 s.
 
 `RegistrarLinks::set_membership()` was quadratic, and a stage command recomputed the topology. Both were changed without a measurement of their own.
 
 ## Figures
 
-FIGURES
+Real processes. "Before" is from another script, with rigs and archive nodes, on ten shared cores. "After" is `measure_commands.py` at dd5527fe on 32 quiet cores, with
+two repetitions, unless stated. The machines differ, so only the bytes compare well.
+
+| | Before | After | Floor; goal |
+|---|---|---|---|
+| `stage hold`, 1,000 relays | 5.9 s; 274 MB | 0.33 and 0.92 s; 8.0 MB | 1 s, 10 MB; 0.3 s, 3 MB |
+| A relay joins, 1,000 relays | 200 MB | 0.53 MB | 10; 3 MB |
+| One more revocation, for each of 1,000 relays, from none | | 1.7 kB; 1.0 ms | |
+| The same for each of 20 relays at 150,000, on a busy machine, eight runs | 584 kB; 94 ms, at 20,000 | 1.3 to 1.6 kB; 1.0 to 2.1 ms | 2 kB; 1 ms |
+| A viewer at a stage command, 48 relays | 114 kB, at 1,000 | 0.2 to 0.4 kB | 1 kB |
+| 1,000 relays start | 40 s | 8 s | |
+
+The time of a revocation does not depend on the list: the same 20 relays took 1.2 and 1.4 ms with none. Its profile is flat, and mostly wakeups. 2,000 relays were not measured.
 
 ## What remains
 
 - The log is 2,500 lines, and `RoleHost` still hands each role a whole `Membership`. A change of nodes therefore costs each node time in proportion to the cluster,
   mostly in `Timebase::set_membership()`, which builds a source for every node.
-- `stage` fetches the whole membership from all three control nodes twice: 1.1 MB at 1,000 relays.
+- A stage command is confirmed from the roots, but then prints `stage list`, which reads the membership again and every node's status. `status` alone takes 5.4 MB, so
+  that is about two thirds of a hold's bytes, and part of its time. Printing the confirmed state instead should reach the goal of 3 MB.
 - When a relay joins, each viewer still pages through all relays.
 - The simulator's `membership_change` and `membership_node` are those of the old design, which are too high. `measure_costs.py` now uses `node remove`, and was not run.
 - A status that the operator collects through a group, and a confirmation, are only as honest as the relay that sends them.

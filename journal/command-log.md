@@ -67,7 +67,7 @@ relays refuse every ticket up to that time. A clock that is ahead then refuses v
 
 ## Costs
 
-`command_log_benchmark`: the production relay tree of five regions, both parents pushing, real ECDSA, no sockets or packet headers. One run, on one core of a
+`command_log_benchmark`, which 2f192839 removed: the production relay tree of five regions, both parents pushing, real ECDSA, no sockets or packet headers. One run, on one core of a
 busy machine. "Before" is from real processes.
 
 | | Before | Log | Required |
