@@ -128,3 +128,6 @@ it precedes the sections on stalled encoders and on a relay's own stalls. One ru
 
 The machine's own host was crowded during seed 4: its CPUs waited for 164 s, against at most 15 s in the others. The tree no longer loses detail. What remained were single gaps of 100 to 167 ms,
 and frames that the encoder had reduced: 0.8 to 3.4% of them, and 15% on seed 4.
+
+With both later changes (commit dd5527fe, no trace), the run without stalls had 99.6% and 20 switches. Seeds 1 to 5 had 98.5, 99.4, 96.3, 98.3 and 98.4%, a mean loss of 1.4 points,
+and 88, 57, 105, 41 and 99 switches. The aim was 40. The simulator does not reproduce that many, and they were not traced; the encoder's reduced frames are the first suspect.
