@@ -37,3 +37,10 @@ Two alternating runs each, side by side on that VM; ms for each viewer-second. T
 | Send every second frame together with the next | A third less, the only way to 0.25 | It adds 33 ms. A relay that falls behind already does it, by [padding](cpu-starvation.md) |
 | Feedback for every second frame at full detail | 12% | Cellular links need every message |
 | Connected sockets, to skip the route lookup | 4% | One system call for each viewer |
+
+## Result
+
+On a quiet VM at `dd5527fe`, with another load test on its other cores, a viewer at the base layer costs 0.42 ms a second, with and without standbys. The aim was 0.4, and the goal 0.25.
+
+The simulator's cost table is unchanged. Against one measurement of the ten relay workloads, it is within 13% on the seven that mostly send frames, and about 30% too low on
+`idle`, `churn` and `refusals`. A new fit would change every metered scenario of the gate, and needs a second measurement.

@@ -74,3 +74,27 @@ The viewer's own estimate could not serve: it includes the access link's jitter,
 | Two relays at 85% utilization, stalled for 15 to 35%: switches a minute. Other changes lie between the runs | 205 | 51 |
 | Twelve light relays, stalled for 10 to 40%: frames of trials; switches | 249; 26 | 0; 22 |
 | The same with stalled encoders: switches | 50 | 43 |
+
+## Real processes
+
+A quiet 32-core VM, one run each. The first column is `172b370d` with a first form of the viewers' margin. The second is `dd5527fe`, which has everything above, and changes to
+the playout margin, rate control, the backbone and admission. Its 16-core runs had another load test beside them. [overload.md](../docs/performance/overload.md) has the rest.
+
+| | First | Second |
+|---|---|---|
+| Crowded hosts: good seconds without stalls; with them, % | 99.2; 98.4 | 99.6; 98.2, the mean of five seeds |
+| Their switches a minute | Not recorded; 101 without the margin | 78 |
+| `world.toml`, seed 1: good seconds, % | 47; about 60 without stalls | 55, with 596 switches a minute and a lowest frame rate of 1 |
+| 1,400 viewers on two cores: good seconds, % | 100 | 85 |
+| 2,800: Gbit/s; good seconds of the admitted, % | 8.3; 100 | 7.5; 100 |
+| Three of four relays stop, 2,000 viewers: recovery, ms | | 2,580. It was 1,085 and 1,255 before this design, and is 1,114 in the simulator |
+
+## What remains
+
+- **The last row fails P3, and was not traced.** The simulated trace shows a weakness that may be the cause: the first idle sample ends the shedding for the backlog,
+  while the lasting part is only 5 of 11 layers, so the relay falls behind three more times.
+- The bad seconds at 1,400 viewers, and in one of two join storms, came with nearly full traffic. In a repetition on a shared machine, such seconds had all 12 layers on both relays
+  and a deficit of 3.6 dB, while the encoder waited for a CPU. That points to the encoder's frames, but the first runs kept no record.
+- In `world.toml` the busiest relays really lack CPU. A viewer costs about 3 ms a second, and each relay is pinned to a core that the load generator's real-time threads also use.
+  Six relays shed for 45 to 92% of the time. Senders also cut 4 to 10% of the frames, which would explain most switches.
+- A browser's TLS handshake still has no priority. A page could announce its proof in a STUN request first, which would mark its address as urgent.
