@@ -102,8 +102,11 @@ bool SessionReconciler::has_trial_won(TimePoint now, const RelaySession& trial) 
 }
 
 bool SessionReconciler::has_trial_lost(TimePoint now, const RelaySession& trial) const {
-  // In a stall, the request may only be waiting in the queue of the access link.
-  if (!get_primary() || (!trial.is_confirmed() && ranker_.get_stall_start_time())) return false;
+  // In a stall, the request may only be waiting in the queue of the access link. And one frame from
+  // a primary that loses most of them must not end a trial before it can have delivered any.
+  const bool awaits_answer =
+      ranker_.get_stall_start_time() || now < trial.get_detector().get_answer_deadline();
+  if (!get_primary() || (!trial.is_confirmed() && awaits_answer)) return false;
   // Once its request arrives, the relay closes the primary.
   if (trial.relay.is_same_relay(get_primary()->relay)) return false;
   // Its reservation would keep out viewers that have no other, once its relay has frames again.
