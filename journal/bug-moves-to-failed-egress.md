@@ -12,3 +12,5 @@
   and lose detail when they do.
 - **Test:** `scenarios/regression/moves_to_failed_egress.toml` failed on 16 of 16 seeds before, 10 of them on P3 or P5, and on none after.
   Bad seconds fell from 10.6% to 1.7%.
+- **A later cause (seed 30508):** A viewer 140 ms away stayed for 2.1 s on a relay that delivered half of its frames. Each of those frames ended the stall, and with it the trial, before
+  the trial's request had been answered. A trial now lasts until that answer is overdue: 0.7 s. A first guess, the delay of trials on base-only relays, changed nothing.

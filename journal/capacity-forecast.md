@@ -73,6 +73,21 @@ a smaller base layer, or more time before the deadline.
 On real processes, with 30 LTE viewers on 8 cores of a busy machine, one run each: 70.9% good seconds before, and 76.5% after. Seconds that failed on timing fell from 26% to 16%. Those that
 only lacked detail rose from 3% to 7%; in a further run, about half of these fell into seconds in which the encoder shed layers.
 
+At `cores_32` on a quiet machine, seeds 101 and 102, the arena's LTE viewers had 83.1 and 84.0% good seconds, against 69 to 71% in [the baseline](baseline-large-shows.md), with 4.5 mm and 30.2 to 30.5 dB.
+That build had the range of 5% to 10%, and used 70% of the service rate. The wider range cost half a point in simulation, and two thirds of the rate regained it.
+
+The simulated arena with 120 viewers on the unused seeds 61 to 63, from the start of this work to its end, with every other change of that time:
+
+| Cohort | Bad seconds, % | Switches a minute | Geometry error, mm | Luma, dB | Longest audio gap, ms |
+|---|---|---|---|---|---|
+| All | 1.32 to 0.85 | 25 to 24 | 3.43 to 3.44 | 32.25 to 32.31 | |
+| `recorded_lte` | 19.1 to 13.0 | 59 to 58 | 3.67 to 3.98 | 31.40 to 30.90 | 1,001 to 1,047 |
+| `watch_party` | 1.87 to 0.25 | 25 to 24 | 3.46 to 3.46 | 32.09 to 32.12 | 153 to 53 |
+| `busy_wifi` | 0.31 to 0.41 | 14 to 16 | 3.55 to 3.57 | 31.95 to 31.90 | 167 to 167 |
+| `household` | 0.56 to 0.25 | 14 to 16 | 3.43 to 3.43 | 32.44 to 32.45 | 53 to 80 |
+| `mobile` | 0.13 to 0.43 | 14 to 13 | 3.41 to 3.41 | 32.83 to 32.94 | 40 to 67 |
+| `narrow_link` | 0.10 to 0.05 | 8 to 8 | 3.58 to 3.56 | 32.00 to 31.96 | 27 to 47 |
+
 ## What it replaces
 
 The rule that gave links with both jitter and a varying capacity more headroom, and the second budget that it needed. Without either, busy Wi-Fi has 1.0% bad seconds
