@@ -1,6 +1,6 @@
 # Bad seconds on a slow shared link with churn
 
-CHURN-1, found by the gate. It has 0.68% again on seeds 1 to 6, and its test is required. No run broke a promise.
+CHURN-1, found by the gate. It has 0.68% again on seeds 1 to 6, and its test is required. Seeds 30001 to 30007 have 1.3%, within the range of the baseline's own commit. No run broke a promise.
 
 **Symptom.** `shared_link_churn` has 2.3% bad seconds on seeds 101 to 120, against 0.8% in the baseline. Nearly all are on the lossy links with four viewers, and 60% only lack detail.
 

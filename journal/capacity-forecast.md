@@ -108,4 +108,5 @@ with or without this, and no run on real processes measured it by itself.
 | `links/downloads`: runs that break P5; bad seconds | 0 of 8; 9.76% | 1 of 8; 9.90% |
 | `marginal/download_near_deadline`: the same | 0 of 8; 11.74% | 1 of 8; 12.02% |
 
-Four known seeds of those files, which had been kept because they once failed that way, failed again.
+Four known seeds of those files, which had been kept because they once failed that way, failed again; one of them now passes by its timing. On seeds 2001 to 2030, 11 runs of
+`download_near_deadline` break P5, against 5 in the last release.
