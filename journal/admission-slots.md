@@ -17,6 +17,9 @@ A relay owns its capacity outside the reserve as slots, and keeps a viewer's slo
 
 Two rules of the old design remain. A quarter of the slots of silent viewers is reused at once, since most of them have left. And a closed session keeps its slot for 3 s.
 
+The first version freed that slot also on a relay that was cut off, although its viewers may have closed their sessions to resume elsewhere. It resold 3 of 3 slots. The 3 s now start
+once the relay has a path to an encoder, as with the sums. The stage's source state cannot tell that: it is idle as soon as the last viewer has left. A partition with an encoder on each side still resells them, as it did.
+
 **One behavior changed.** While a relay is dead, an empty relay now sells its own slots. It used to withhold them for the dead relay's viewers. The total is still at most the slots of all relays, which the survivors' reserves hold.
 The test of that case now also restarts the dead relay, and requires that it sells nothing.
 

@@ -395,6 +395,12 @@ bool StageSubscriber::has_delivering_link(TimePoint now) const {
   return std::ranges::any_of(links_, [&](const auto& link) { return link->is_delivering(now); });
 }
 
+bool StageSubscriber::has_encoder_path() const {
+  return std::ranges::any_of(links_, [](const auto& link) {
+    return link->get_health() != LinkHealth::Pending && link->get_health() != LinkHealth::Failed;
+  });
+}
+
 SourceState StageSubscriber::compute_source_state(TimePoint now) const {
   if (request_.level == SubscriptionLevel::None) return SourceState::Idle;
   if (!timebase_.is_synchronized()) return SourceState::Disconnected;

@@ -51,6 +51,8 @@ class StageSubscriber : public StateMachine {
   // frame that its publisher knew to be off air reaches a callback.
   const StageStateVersion& get_stage_state() const { return request_.stage_state; }
   SourceState get_source_state() const { return status_.source_state; }
+  // Unlike get_source_state(), this also tells of a fault at SubscriptionLevel::None.
+  bool has_encoder_path() const;
   // As in CaptureClockResponse, by the active path, or by the one that would replace it.
   Duration get_provable_frame_age() const;
   SubscriberStatus get_status() const;

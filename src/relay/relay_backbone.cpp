@@ -305,6 +305,8 @@ void RelayBackbone::update_admission(TimePoint now) {
   const bool is_base_only = std::ranges::any_of(
       reports_, [](const auto& entry) { return entry.second.load.is_base_only(); });
   budget_.set_open_to_new_viewers(has_started_ && !is_base_only);
+  budget_.set_cut_off(std::ranges::none_of(
+      stages_, [](const auto& entry) { return entry.second.subscriber->has_encoder_path(); }));
 }
 
 AudienceStatus RelayBackbone::sum_audience(StageId stage_id) const {

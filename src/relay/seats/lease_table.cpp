@@ -180,10 +180,12 @@ void LeaseTable::renew_lease(TimePoint now, const Seat& seat) {
   take_free_slot(lease);
 }
 
-void LeaseTable::update_leases(TimePoint now) {
+void LeaseTable::update_leases(TimePoint now, bool is_cut_off) {
   for (auto entry = leases_.begin(); entry != leases_.end();) {
     const auto lease = entry++;
     const Seat& seat = lease->second.seat;
+    if (is_cut_off && seat.state == SeatState::Left && seat.hold != SlotHold::None)
+      lease->second.expiry_time = now + departure_delay;
     if (now >= lease->second.expiry_time) {
       erase_lease(lease);
     } else if (seat.hold != SlotHold::Held) {

@@ -48,7 +48,8 @@ class LeaseTable {
 
   void apply_verdict(TimePoint now, const SeatVerdict& verdict);
   // Expires leases, and gives free slots to the viewers that lack one. Call a few times a second.
-  void update_leases(TimePoint now);
+  // While is_cut_off, a closed session keeps its slot: no registrar could report that it resumed.
+  void update_leases(TimePoint now, bool is_cut_off = false);
 
  private:
   struct Lease {

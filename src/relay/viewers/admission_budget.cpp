@@ -146,7 +146,7 @@ void AdmissionBudget::apply_verdict(TimePoint now, const SeatVerdict& verdict) {
 
 std::set<ViewerKey> AdmissionBudget::update_leases(TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  leases_.update_leases(now);
+  leases_.update_leases(now, is_cut_off_);
   return leases_.take_changed_viewers();
 }
 

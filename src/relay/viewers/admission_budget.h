@@ -78,6 +78,8 @@ class AdmissionBudget {
   // the rest for each.
   double get_egress_share_mbps(std::span<const ReservationId> ids) const;
   void set_open_to_new_viewers(bool is_open) { is_open_to_new_viewers_ = is_open; }
+  // As in LeaseTable::update_leases().
+  void set_cut_off(bool is_cut_off) { is_cut_off_ = is_cut_off; }
   void set_cluster_full(bool is_full) { is_cluster_full_ = is_full; }
   bool is_cluster_full() const { return is_cluster_full_; }
   // Counts spare viewers of the stage with the highest base-layer cap.
@@ -101,7 +103,7 @@ class AdmissionBudget {
   void erase_reservation(TimePoint now, ReservationId id, SessionEnd end);
 
   const AdmissionOptions options_;
-  std::atomic<bool> is_cluster_full_ = false, is_open_to_new_viewers_ = true;
+  std::atomic<bool> is_cluster_full_ = false, is_open_to_new_viewers_ = true, is_cut_off_ = false;
   ClaimLedger claim_ledger_;
   mutable std::mutex mutex_;
   ReservationMap reservations_;

@@ -89,6 +89,24 @@ TEST(BlockHeader, TheLargestViewerHeaderFitsAndRoundTrips) {
   expect_truncations_rejected(bytes, parse_block_header);
 }
 
+TEST(BlockHeader, TheLargestViewerHeaderOf16SlicesTakesAQuarterOfTheLimit) {
+  constexpr std::uint8_t slice_count = 16;
+  BlockHeader header{
+      .frame_id = {9, test_start_time}, .layer_count = max_layer_count, .is_last = true};
+  for (std::uint8_t layer = 1; layer < max_layer_count; ++layer) {
+    header.layers.push_back({0.004F, slice_count});
+    for (std::uint8_t slice = 0; slice < slice_count; ++slice) {
+      header.units.push_back({layer, slice, slice_count, Form::Delta, 0xffff, 0xffff'ffff});
+      header.payload_sizes.push_back(9'000'000);
+    }
+  }
+  Bytes bytes;
+  serialize_block_header(header, bytes);
+  EXPECT_LE(bytes.size(), max_block_header_size / 4);
+  BlockHeader parsed;
+  EXPECT_TRUE(parse_block_header(bytes, parsed));
+}
+
 TEST(CaptureBoundField, KeepsItsTimesAndNeverLowersTheUncertainty) {
   for (const Duration uncertainty :
        {Duration(0us), Duration(101us), Duration(6553450us), Duration(1h)}) {

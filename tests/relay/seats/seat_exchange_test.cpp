@@ -127,9 +127,9 @@ TEST_F(SeatExchangeTest, EmptyRelayWithholdsNothingForViewersThatPlayElsewhere) 
 // A relay that has only seats.
 class ReportingRelay : public ConnectionHandler {
  public:
-  explicit ReportingRelay(VirtualNetwork::Host& host)
+  explicit ReportingRelay(VirtualNetwork::Host& host, bool is_restart = false)
       : budget({}, host.record.name),
-        exchange(host, host.record.name, budget, false,
+        exchange(host, host.record.name, budget, is_restart,
                  [this](TimePoint now, const std::vector<SeatVerdict>& evictions) {
                    for (const SeatVerdict& eviction : evictions) {
                      budget.release_session(now, eviction.seat.reservation_id, SessionEnd::Closed);
@@ -175,6 +175,29 @@ class ReportingRelay : public ConnectionHandler {
   std::map<ReservationId, std::string> ticket_ids;
   TimePoint activity_time;
 };
+
+TEST_F(SeatExchangeTest, StartupLastsUntilTheFirstResponseOrATimeoutAndAlwaysAfterARestart) {
+  std::map<NodeName, ReportingRelay> reporters;
+  for (const NodeName name : {"connected", "isolated", "restarted"}) add_node(name, Role::Relay);
+  partition_nodes({"isolated"});
+  const auto get_time = [&] { return TimePoint(network.get_time()); };
+  for (const NodeRecord& node : membership.nodes) {
+    reporters.try_emplace(node.name, network.get_host(node.name), node.name == "restarted")
+        .first->second.exchange.set_membership(get_time(), membership);
+  }
+  const auto list_started_relays = [&] {
+    std::vector<NodeName> names;
+    for (const auto& [name, relay] : reporters) {
+      if (relay.exchange.knows_leases(get_time())) names.push_back(name);
+    }
+    return names;
+  };
+  EXPECT_TRUE(list_started_relays().empty());
+  network.run_for(1s);
+  EXPECT_EQ(list_started_relays(), std::vector<NodeName>{"connected"});
+  network.run_for(1s);
+  EXPECT_EQ(list_started_relays().size(), 3U);
+}
 
 // The parameters are the counts of relays, of each one's viewers, and of shards.
 class LargeClusterTest : public AccessFixture,

@@ -290,6 +290,25 @@ TEST_F(AdmittedViewerTest, APartitionAfterAMoveResellsNothing) {
   EXPECT_EQ(fill_relay("relay-0"), 0);
 }
 
+TEST_F(AdmittedViewerTest, ARelayWithoutABackboneResellsNoClosedSessionUntilItReturns) {
+  admission.max_viewer_count = 6;
+  start_cluster(1, 2);
+  ASSERT_EQ(fill_relay("relay-0"), 3);
+  ASSERT_EQ(fill_relay("relay-1"), 3);
+  partition_nodes({"relay-0"});
+  // Two viewers resume on the other relay, and the third leaves.
+  for (int index = 0; index < 3; ++index) {
+    const std::string token = viewers[index]->response->resume_token;
+    viewers[index]->close_connection();
+    if (index < 2) ASSERT_TRUE(is_playing(join_viewer("relay-1", {.resume_token = token})));
+  }
+  network.run_for(60s);
+  EXPECT_EQ(fill_relay("relay-0"), 0);
+  network.heal_partitions();
+  network.run_for(10s);
+  EXPECT_EQ(fill_relay("relay-0"), 1);
+}
+
 // The parameter is the time in milliseconds between the move and the partition.
 class EarlierMoveTest : public AdmittedViewerTest, public testing::WithParamInterface<int> {};
 
@@ -538,22 +557,29 @@ TEST_F(AdmittedViewerTest, AnUnwatchedStageHidesNoUsedReserveAfterARestartOfAllR
   }
 }
 
-TEST(ExpiredSessionTest, EachSeatOfATicketWithholdsCapacity) {
+using ExpiredSessionTest = testing::TestWithParam<SessionEnd>;
+
+TEST_P(ExpiredSessionTest, EachSeatOfATicketWithholdsCapacity) {
+  // A quarter of the eight slots is reused if their viewers are silent.
+  const std::size_t reused_count = GetParam() == SessionEnd::Silent ? 2 : 0;
   AdmissionBudget budget({.max_viewer_count = 16});
   const auto join_viewer = [&](std::uint64_t viewer_id) {
     return budget.reserve_session({.ticket_id = "ticket", .viewer_id = viewer_id, .seat_count = 5})
         .reservation_id;
   };
   for (std::uint64_t viewer_id = 1; viewer_id <= 4; ++viewer_id)
-    budget.release_session({}, join_viewer(viewer_id), SessionEnd::Moved);
+    budget.release_session({}, join_viewer(viewer_id), GetParam());
   const auto count_withheld_slots = [&](std::uint64_t viewer_id) {
     join_viewer(viewer_id);
     return 8 - budget.get_status().viewer_count - budget.get_status().spare_viewer_count;
   };
-  EXPECT_EQ(count_withheld_slots(5), 4U);
-  EXPECT_EQ(count_withheld_slots(1), 3U);
-  EXPECT_EQ(count_withheld_slots(6), 2U);  // It takes the seat of an absent viewer.
+  EXPECT_EQ(count_withheld_slots(5), 4 - reused_count);
+  EXPECT_EQ(count_withheld_slots(1), 3 - reused_count);
+  EXPECT_EQ(count_withheld_slots(6), 2 - reused_count);  // It takes the seat of an absent viewer.
 }
+
+INSTANTIATE_TEST_SUITE_P(Ends, ExpiredSessionTest,
+                         testing::Values(SessionEnd::Moved, SessionEnd::Silent));
 
 // Viewers join, move, try relays and leave, while the cluster is cut in ever new ways.
 class SlotInvariantTest : public AdmittedViewerTest, public testing::WithParamInterface<int> {
