@@ -132,6 +132,15 @@ TEST_F(StageServiceTest, AMidShowBackupRestoresStagesButPutsNoneOnAir) {
   }
 }
 
+// A checkpoint takes over the commands whose signer's certificate has expired.
+TEST_F(StageServiceTest, ABackupsCheckpointPutsNoStageOnAir) {
+  const CommandBatch live = make_stage_batch("main", {.id = 1, .command = {Live}});
+  CommandLog log = make_test_log();
+  ASSERT_TRUE(log.merge_batch({live.first_id, live.commands, "expired"}, BatchTrust::Trusted));
+  run_node(Role::Archive, {sign_run(2, plan_record_checkpoint(log).commands)});
+  VOXCAST_EXPECT_FAILURE("BACKUP-1", [&] { EXPECT_NE(get_stage().state, Live); });
+}
+
 TEST_F(StageServiceTest, AnEncoderRestoresALiveStateAfterAnArchiveNodeHasRestoredTheStage) {
   put_stage({"side", Live});
   const NodeDisk disk = take_backup(Role::Archive, "node");
