@@ -123,7 +123,7 @@ TEST_F(CpuGovernorTest, CrowdedHostShedsWhatTheRemainingTimeCannotCarry) {
 
 TEST_F(CpuGovernorTest, LoadIsTheUsedPartOfTheSustainableUtilization) {
   run_for(2s, CpuGovernor::full_utilization / 2);
-  EXPECT_NEAR(governor.get_load(), 0.5, 0.02);
+  EXPECT_NEAR(governor.get_load(), 0.5, 0.01);
   run_for(2s, 0.85);
   EXPECT_NEAR(governor.get_load(), 0.99, 0.005);
   EXPECT_EQ(min_layer_limit, max_layer_count);
@@ -145,7 +145,7 @@ TEST_F(CpuGovernorTest, RestoresDetailSoonAfterAnIsolatedOverload) {
   while (governor.get_rate_fraction() == 1) run_for(1ms, 2);
   EXPECT_NEAR(governor.get_rate_fraction(), 0.78, 0.01);
   EXPECT_LT(governor.get_layer_limit(), layer_count);
-  run_for(1s, 0.4);
+  run_for(4 * frame_interval, 0.4);
   EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
   EXPECT_EQ(governor.get_rate_fraction(), 1);
 }
