@@ -1,5 +1,6 @@
 #include "backbone/stage_subscriber.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "backbone/capture_window.h"

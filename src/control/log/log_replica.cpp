@@ -1,6 +1,7 @@
 #include "control/log/log_replica.h"
 
 #include <algorithm>
+#include <span>
 
 namespace voxcast {
 
