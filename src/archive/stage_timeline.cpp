@@ -93,9 +93,11 @@ class TimelineBuilder {
       add_boundary(change);
     if (change.previous_state != entry.command.state) state_entry_time_ = start_time;
 
-    // An estimate can take a stage off air, but only a stamp can put it on air.
-    const bool is_certain =
-        entry.has_exact_time() || (!entry.is_live() && (is_off_air_ || change.has_reliable_time()));
+    // An estimate can take a stage off air, but only a stamp can put it on air. Any estimate of a
+    // hold applies: it ends no show, and export reports the frames that it omits for it.
+    const bool trusts_estimate =
+        is_off_air_ || change.has_reliable_time() || entry.command.state == StageState::Hold;
+    const bool is_certain = entry.has_exact_time() || (!entry.is_live() && trusts_estimate);
     const ClusterTime certain_time =
         is_certain ? start_time : std::min(change.latest_time, end_time);
     if (is_off_air_ ? entry.is_live() : !entry.is_live() && is_certain)

@@ -286,6 +286,18 @@ TEST(StageHistory, AnEstimatedHoldCutsOffAnEncoderThatMissedIt) {
   EXPECT_TRUE(history.is_unconfirmed(ClusterTime(15s)));
 }
 
+TEST(StageHistory, TheHoldOfARebuiltStoreCutsOffAnEncoderThatMissedIt) {
+  const StageRecord known = make_record(Rehearsal, {{10s, Live}});
+  StageRecord rebuilt = make_record(Rehearsal, {});
+  const StageCommandId id = append_stage_command(rebuilt, Hold, ClusterTime(15s), WallClock);
+  const StageHistory history =
+      make_history(unite_stage_logs(rebuilt, known), {make_stamp(id, 40s)});
+  EXPECT_TRUE(is_exported(history, 14, known));
+  EXPECT_FALSE(is_exported(history, 15, known));
+  EXPECT_TRUE(history.is_unconfirmed(ClusterTime(39s)));
+  EXPECT_TRUE(history.derive_shows({make_range(10, 49)}) == Ranges{make_range(10, 49)});
+}
+
 TEST(StageHistory, TheWallClockOfARebuiltStoreCutsOffNoShow) {
   const StageRecord known = make_record(Rehearsal, {{10s, Live}});
   StageRecord rebuilt = make_record(Rehearsal, {});
