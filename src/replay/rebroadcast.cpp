@@ -104,24 +104,29 @@ const StageRecord* find_current_or_removed_stage(const Membership& membership,
   return removed == membership.removed_stages.end() ? find_stage(membership, name) : &*removed;
 }
 
-Status end_stage_with_retries(OperatorClient& client, const StageName& name) {
-  const TimePoint deadline = get_monotonic_time() + stage_end_timeout;
-  while (!client.run_task(client.fetch_membership()) && get_monotonic_time() < deadline)
-    client.get_loop().run_for(end_check_interval);
-  return client.run_task(set_stage_state(client, name, StageState::Ended));
-}
-
-// A node that does not apply the stored state, such as a partitioned relay, is no failure.
-Status start_stage(OperatorClient& client, const StageName& name) {
-  Status status = client.run_task(set_stage_state(client, name, StageState::Live));
+// A node that does not apply the stored state, such as a partitioned relay, is no failure: the
+// stage has no other rig, so that relay has nothing to show afterwards.
+Status store_stage_state(OperatorClient& client, const StageName& name, StageState state) {
+  Status status = client.run_task(set_stage_state(client, name, state));
   // After a Conflict, the state is that of another command.
   if (status || status.error().code == ErrorCode::Conflict) return status;
   const Result<Membership> membership = client.run_task(client.fetch_membership());
   const StageRecord* stage = membership ? find_stage(*membership, name) : nullptr;
-  if (stage != nullptr && stage->state == StageState::Live) {
-    fmt::print(stderr, "warning: {}\n", status.error().message);
-    return {};
-  }
+  if (stage == nullptr || stage->state != state) return status;
+  fmt::print(stderr, "warning: {}\n", status.error().message);
+  return {};
+}
+
+Status end_stage_with_retries(OperatorClient& client, const StageName& name) {
+  const TimePoint deadline = get_monotonic_time() + stage_end_timeout;
+  while (!client.run_task(client.fetch_membership()) && get_monotonic_time() < deadline)
+    client.get_loop().run_for(end_check_interval);
+  return store_stage_state(client, name, StageState::Ended);
+}
+
+Status start_stage(OperatorClient& client, const StageName& name) {
+  Status status = store_stage_state(client, name, StageState::Live);
+  if (status || status.error().code == ErrorCode::Conflict) return status;
   // The unconfirmed change may still take effect.
   std::ignore = end_stage_with_retries(client, name);
   return status;
