@@ -19,9 +19,9 @@ With stamps as observations, each command has an earliest and a latest time, and
 | A concurrent off-air command cuts off any stamp after its time | One old disk that returns late hides a whole later show | Concurrent commands are sorted by time for the history, though never for the state |
 | A repetition names the command that it repeats | | It copies that command's time, which has the same effect |
 
-A rebuilt store has no report, and the cluster time can lead its wall clock by 10 s for each quick restart. Such an estimate therefore only bounds a gap, and
-cuts off nothing. **What remains:** if etcd is lost, no node with the time is reachable, and a cut-off venue keeps running, its frames count as on air until an archive
-node with the time knows the hold. And if a venue restarts unreported, and an end follows its last capture by less than the step of its timebase, the export omits those seconds and says so.
+A rebuilt store has no report, and the cluster time can lead its wall clock by 10 s for each quick restart. Such an estimate of `ended` or `rehearsal` therefore only bounds a gap, and
+cuts off nothing. That of a `hold` does cut off, since a leak is the worse error there; at first it did not, which a review found. **What remains:** if etcd is lost, no node with the time is reachable, and a
+cut-off venue keeps running after `ended` or `rehearsal`, its frames count as on air until an archive node with the time knows that command. So do those before a hold's estimate, if the wall clock leads the cluster time. And if a venue restarts unreported, and an end follows its last capture by less than the step of its timebase, the export omits those seconds and says so.
 
 Two of my rules failed their property test or a later reading:
 

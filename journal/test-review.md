@@ -178,3 +178,22 @@ playback at 120 ms. At 130 ms, only 60% of the seconds are good.
 | Enrollment (X11) | **Still no test** of a viewer with a choice, since any stall may rightly move it. It stayed in 8 of 8 real runs |
 | Missing criteria (X12) | **Added:** a frame rate in `redundant_trials_fill_link`, and in `downloads`, order, evictions and the deep buffer's frame rate between downloads. None is possible during the outages of `lte_traces`, or behind a queue of 560 ms |
 | The recovery clock during a pause, a reseeded file and a withdrawn one (X16) | Not checked again; see the design review |
+
+## Slices, slots, the governor and the command log (since `56fe1517`)
+A reviewer (a model) that wrote none of it ran the old cases on the new code. It restored `reserve_tracker`'s start-up cases, silent viewers' seats, the header bound for 16 slices,
+slices of 9,000 voxels, and the governor's load tolerance and recovery time. These are weaker than before, and the old case fails:
+
+| Test | Old case on the new code |
+|---|---|
+| `SlicesOpenNoSeamsInPredictedGeometry` | 3,852 of 52,230 predicted positions differ from an unsliced frame's. It now bounds the holes, which are 3% more near cuts |
+| `EachRungAddsABoundedShareOfBytes` | A factor of 2.62 against 2.6. It now counts layer 4 in the lower size |
+| `WithholdsFineSlices…` | One slice in view lacks its top layer, and one beside the view has it |
+| `RestoresDetailSoon…`, and the governor's lag bounds | Two layers are shed instead of one, and the lag is two frames instead of one |
+| `ViewersThatFailOver…` | Three admissions instead of none; the test now follows the slots |
+| `RelayOfALargeCluster…` | Lost its case of a demotion without a resumption |
+| Two tests of `MembershipView` withholding the time | Deleted with that mechanism |
+
+`store_rebuild_test`'s 37 cases were compared with their successors by name only. SLOT-1 and BACKUP-1 are new tests that are expected failures.
+
+Suspicions that were not confirmed: `covered_runs` grows without a bound; over 512 commands in one show may lose its boundary; a replacement machine's load discards the holds
+inside checkpoints; a partition with an encoder on each side resells the slots of closed sessions.
