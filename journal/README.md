@@ -62,6 +62,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [splatting](splatting.md) | Drawing smooth surfaces, and the point budget |
 | [slice-design](slice-design.md) | Detail by view: where to cut, heads, published errors and the selector |
 | [slice-selection](slice-selection.md) | A rung for each slice in the relay, hints for the viewer, and the band's time table |
+| [band-pictures](band-pictures.md) | A real face in a band, before and after |
 | [rig-reading](rig-reading.md) | Threads that read the rigs of a large stage, and the encoder's heap |
 | [tile-design](tile-design.md) | One stage on many encoders: margins, tracking, missing tiles and the base layer |
 | [repeated-cells](repeated-cells.md) | The temporal filter, geometry deltas and repeated slices |

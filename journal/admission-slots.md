@@ -32,3 +32,6 @@ The first version made every starting relay wait 600 ms for its leases. The firs
 ## Results
 `SlotInvariantTest` moves, tries and removes viewers under random partitions: the viewers never exceed the slots, and in the end every slot is sold. The expected failures of T25-1 and T25-3 pass.
 A relay with 100 viewers sends its registrars under 2 kB in two seconds; the old test allowed 40 kB.
+
+`seat_benchmark` holds 200,000 seats in one shard while they join and a third of the relays fail. In two runs of `aa46e196` on a machine of 32 cores that ran nothing else, its longest call took **1.29 and 1.40 ms** of CPU time,
+against an aim of 2 ms and 58 ms before. That is the registry alone, not a running relay. A report cost 39.9 and 38.5 ns a byte. [The simulator's cost table](simulated-cpu-time.md) lists 5.9 ns, from 100,000 seats.

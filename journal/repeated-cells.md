@@ -45,6 +45,9 @@ ratio to the key form's in the same run. Before, a live encoder wrote no delta f
 | And exact tracks repeat although the slice's surroundings change; parents without motion are copied, not filtered | **152; 0.73** | **108; 0.72** |
 | Against before | 0.42; **0.73** | 0.43; 0.50 |
 
+One run of the same command with `aa46e196` on an idle machine of 32 cores gave 152 KB and 29.7 ms for the live delta form, and 367 KB and 45.5 ms for the key form: 0.42 of the bytes and **0.65** of the time.
+The time still misses the aim. Geometry is 59 KB of the delta form.
+
 The live encoder's CPU time also fell, from about 246 to 158 ms a frame, since it reuses the units of unchanged slices.
 
 **What limits the time.** The performers are 40% of the cells and cost what they did. Of the set's slices, over a third have a few changed cells, from outliers or a performer's shadow, and then decode

@@ -24,9 +24,20 @@ Seed 2 on 32 quiet cores, one run each, in this order. Times are medians for 16 
 | One arena, 1.1 GiB of untouched huge pages | 92.9 | 17; 11; 21 | 90 | Mostly 1 |
 
 glibc fixes the count of arenas when the second thread allocates, so the choice is made from the membership at start-up. An allocator with thread caches
-and one pool could have both gains; it was not tried.
+and one pool could have both gains. Two runs with TCMalloc preloaded into every process did not decide that ([all runs](slice-selection.md#alternating-runs-of-release-020-and-aa46e196)):
+
+| `aa46e196`, band | Good seconds, % | Fusion; base; fine | Archived frames with every layer, % |
+|---|---|---|---|
+| Seed 1, glibc | 51.1 | 18; 13; 13 | 57 |
+| Seed 1, TCMalloc; it failed P3 with a recovery of 2087 ms | 70.8 | 16; 11; 14 | 76 |
+| Seed 2, TCMalloc; the figures of its glibc run were lost | 92.7 | | |
+| Seed 3, glibc | 95.2 | | |
+
+The two runs of seed 1 waited 249 s for the host, in unknown shares, so their difference cannot be credited to the allocator. The program keeps glibc's.
 
 ## Open
 - A machine's first run has been much worse in all three series, the baseline's too: 45, 50 and 10% good seconds. In the last, the virtual CPUs waited for the host for 12% of
-  the time, and single steps took 300 ms. The first use of the guest's memory is a suspect.
+  the time, and single steps took 300 ms. The first use of the guest's memory was a suspect, but writing 48 GiB before a fourth series did not help: its first runs had 41.5% (baseline), 51.1% and 70.8%.
+  Good seconds followed the wait for the host instead. The baseline had 41.5% with 186 s of it, and 65.6 and 64.1% with 3 and 2 s. Why the wait comes first is unknown.
+  Seed 1 was first in every series, so the seed is not excluded either: start the next series with another.
 - The controller counts the pipeline's latency as a delay, with a limit of 50 ms at full effort. The three steps of 16 dancers take 42 to 60 ms without any queue.

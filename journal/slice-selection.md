@@ -57,8 +57,30 @@ The simulator's 99% did not carry over, because the encoder shed layers: see [ri
 Seed 1 was each machine's first run. In the fourth row, the cohorts had 2.27, 2.76, 2.97 and 0.88 pixels, and 33.3, 30.3, 28.6 and 31.9 dB. The baseline's seed 2 had
 5.60, 6.10, 4.05 and 1.12, and 30.2, 29.9, 26.9 and 31.0.
 
+### Alternating runs of release 0.2.0 and `aa46e196`
+One machine, in the order of the rows. The baseline is `93f7fba0`. "Host wait" is the time for which the 32 virtual CPUs waited for the host; seeds 1 and 2 of `aa46e196` have one figure for both of their runs.
+
+| Seed | Version | Host wait, s | Good seconds, % | Switches, p95 | `front_row` in 24-40 s, px | Face deficit: band; solo, dB | Relays, cores | Mbit/s a viewer |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Baseline | 186 | 41.5 | 128 | 13.89 | 5.81; 1.93 | 0.83 | 8.0 |
+| 1 | `aa46e196` | 249 | 51.1 | 170 | 11.23 | 0.94; 1.05 | 0.88 | 9.3 |
+| 1 | With TCMalloc | (same) | 70.8 | 144 | 3.76 | 0.63; 1.03 | 0.97 | 11.8 |
+| 2 | Baseline | 3 | 65.6 | 67 | 6.49 | 6.50; 1.38 | 0.80 | 10.6 |
+| 2 | `aa46e196` | 41 | Lost | Lost | Lost | Lost | Lost | Lost |
+| 2 | With TCMalloc | (same) | 92.7 | Lost | Lost | Lost | Lost | 14.0 |
+| 3 | Baseline | 2 | 64.1 | 87 | 7.20 | 7.09; 1.00 | 0.72 | 8.9 |
+| 3 | `aa46e196` | 1 | **95.2** | Lost | Lost | Lost | Lost | 15.6 |
+
+- **The lost figures.** The script that summarized the reports failed on an empty `received_mbps` in the CSV of seconds, and the reports were deleted with the machine. Only the end of the load test's own
+  summary remained, and for seed 2 only that of the second run. There was no time to repeat the series. So the view error of 0.4 of the baseline's still rests on the earlier runs of seed 2 above.
+- **Required criteria.** Seed 1 with TCMalloc failed P3, with a `recovery_max_ms` of 2087. Seed 2 without it is unknown. The other six runs passed.
+- **Refusals.** `floor` had 3 seconds with the verdict `refused` in seed 2 with TCMalloc, and 12 in seed 3, although both runs admitted everybody. They probably are the rows with the empty field, of which the baseline had none. Not traced.
+- **Cohorts in seed 1**, baseline and then `aa46e196`: 6.74, 7.20, 6.26, 1.37 and 2.87, 3.77, 4.07, 1.12 pixels; 28.0, 27.3, 26.7, 28.4 and 31.8, 28.4, 26.7, 29.3 dB.
+
+The floors of 96% good seconds and 25 switches a minute were not reached in any run whose figures remain.
+
 ### Where the time goes
-The last row, in ms. The limits are counted as for the baseline, with 1.5 times its bytes and 9.5 cores of encoding.
+The run with separate heaps, in ms. The limits are counted as for the baseline, with 1.5 times its bytes and 9.5 cores of encoding.
 
 | Phase | Mean | p99 | Limit | Baseline, mean |
 |---|---|---|---|---|
