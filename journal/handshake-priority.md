@@ -63,3 +63,14 @@ The aim of 1,000 admissions a second is missed. While they last, the relay's str
 
 The socket filter is not missed at 0.3 of the CPU in `starved_relays.toml`. In two real runs each, recovery took 1,205 and 1,182 ms without it, and 2,028 and 1,174 with it.
 The simulator, with its first estimates of CPU costs, shows the storm's failure too: over 3,300 ms before, and 335 ms after.
+
+## The last relay on a slower host
+`scenarios/regression/last_loaded_relay.toml`, 2,000 viewers, on 32 virtual cores with 4 to 11% steal, one run each. Both were valid.
+
+| | Admitted | Recovery | Evicted | Frames a second, 3 s after the fault |
+|---|---|---|---|---|
+| `56fe1517` | 76% | Over 4.5 s | 15 | 12 |
+| `223f11ce` | 100% | Over 4.5 s | 9 | 21 |
+
+On ten cores, all eight runs were invalid, since the load generator lacked CPU. The real run of this scenario has therefore never passed as a test, and its P3 and P5 are an expected failure (CPU-2).
+Whether one core can carry that many at all on this host was not measured.
