@@ -54,6 +54,11 @@ constexpr double min_capacity = 100;
 constexpr Duration max_hello_interval = 150ms;
 constexpr double hello_interval_factor = 0.62;
 
+// This many urgent hellos show that another relay has failed. Shedding by lag would leave the
+// thread saturated for seconds, and delay the handshakes of viewers that have no picture.
+constexpr int min_failover_hello_count = 5;
+constexpr Duration failover_duration = 2s;
+
 }  // namespace
 
 void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
@@ -91,6 +96,11 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
   }
   const Duration lag = measure_lag(now, state);
   shed_layers(now, lag, state.layer_count);
+  if (now < failover_end_time_ && urgent_hello_count_ >= min_failover_hello_count &&
+      busy_fraction >= overload_utilization && usage.work > full_utilization) {
+    shed_layer_count_ = std::max(state.layer_count - 1, 0);
+    next_increase_time_ = now + increase_interval_;
+  }
 
   const Duration backlog = lag - backlog_threshold -
                            std::chrono::floor<Duration>(catch_up_tolerance * mean_usage_.work *
@@ -169,6 +179,12 @@ std::size_t CpuGovernor::count_spare_streams(std::size_t stream_count) const {
   const double capacity = served_count + spare_work / stream_work;
   return static_cast<std::size_t>(
       std::max(std::max(capacity, min_capacity) - static_cast<double>(stream_count), 0.0));
+}
+
+void CpuGovernor::record_urgent_hello(TimePoint now) {
+  urgent_hello_count_ =
+      now < failover_end_time_ ? std::min(urgent_hello_count_ + 1, min_failover_hello_count) : 1;
+  failover_end_time_ = now + failover_duration;
 }
 
 bool CpuGovernor::admit_hello(TimePoint now) {

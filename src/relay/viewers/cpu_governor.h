@@ -23,8 +23,9 @@ struct ThreadState {
 // no overload: shedding would not shorten it. The governor therefore measures two things.
 //   - Utilization: the thread's CPU time, as a part of the time that the host offers it. This sets
 //     the load and the number of streams, and permits the return of layers.
-//   - Lag: how far the thread is behind its frames, apart from its longest stall. Only this sheds
+//   - Lag: how far the thread is behind its frames, apart from its longest stall. This sheds
 //     layers and refuses handshakes. A CPU quota shows as lag, too.
+// While it takes over another relay's viewers, one saturated sample sheds all detail.
 class CpuGovernor {
  public:
   // A frame interval: a relay works in one burst for each frame.
@@ -57,6 +58,8 @@ class CpuGovernor {
   // For a handshake that is not urgent. Under a CPU quota, even idle time is not free, and one
   // handshake costs as much as a base layer for dozens of viewers.
   bool admit_hello(TimePoint now);
+  // For the handshake of an admitted viewer that lacks frames.
+  void record_urgent_hello(TimePoint now);
 
  private:
   struct Sample {
@@ -96,6 +99,9 @@ class CpuGovernor {
 
   std::optional<Duration> hello_interval_ = 0us;  // None while all are refused.
   TimePoint last_hello_time_ = TimePoint::min();
+
+  int urgent_hello_count_ = 0;  // Without a pause of failover_duration.
+  TimePoint failover_end_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

@@ -258,5 +258,22 @@ TEST_F(CpuGovernorTest, ThreadThatIsBusyWithOtherWorkStillTakesAFewViewers) {
   EXPECT_GT(governor.count_spare_streams(20), 0U);
 }
 
+TEST(CpuGovernorFailoverTest, OnlyASaturatedSampleSoonAfterSeveralUrgentHellosShedsAllDetail) {
+  const auto get_layer_limit = [](int hello_count, Duration hello_age, Duration cpu_time) {
+    const TimePoint start_time(10s);
+    CpuGovernor governor;
+    for (int index = 0; index < hello_count; ++index)
+      governor.record_urgent_hello(start_time - hello_age);
+    governor.add_sample(start_time, {.layer_count = 12});
+    governor.add_sample(start_time + 40ms,
+                        {.busy_time = 40ms, .cpu_time = cpu_time, .layer_count = 12});
+    return governor.get_layer_limit();
+  };
+  EXPECT_EQ(get_layer_limit(5, 0s, 40ms), 1);
+  EXPECT_EQ(get_layer_limit(4, 0s, 40ms), max_layer_count);
+  EXPECT_EQ(get_layer_limit(5, 3s, 40ms), max_layer_count);
+  EXPECT_EQ(get_layer_limit(5, 0s, 10ms), max_layer_count);  // A stall.
+}
+
 }  // namespace
 }  // namespace voxcast
