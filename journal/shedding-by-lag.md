@@ -98,3 +98,21 @@ the playout margin, rate control, the backbone and admission. Its 16-core runs h
 - In `world.toml` the busiest relays really lack CPU. A viewer costs about 3 ms a second, and each relay is pinned to a core that the load generator's real-time threads also use.
   Six relays shed for 45 to 92% of the time. Senders also cut 4 to 10% of the frames, which would explain most switches.
 - A browser's TLS handshake still has no priority. A page could announce its proof in a STUN request first, which would mark its address as urgent.
+
+## A relay's loss in a join storm broke P3 on a slower host
+`relay_loss_in_join_storm.toml` recovered in 274 ms on a quiet machine. On ten slower cores, with two other load tests beside it, it did not. A trace of the surviving
+relay showed a sawtooth for 3 s: a backlog shed most layers, the first idle sample returned them, and the thread stayed saturated. The hellos grew to 12,000 a second, presumably because
+the socket dropped them and their senders repeated them.
+
+| Rule | Runs over 2 s | `recovery_max_ms` |
+|---|---|---|
+| `56fe1517` | 0 of 4 | 0 to 468 |
+| Shedding by lag alone | 4 of 5, of which one was invalid | 421 to 2,970 |
+| Without `catch_up_tolerance` | 1 of 1 | 3,019 |
+| A saturated sample with an urgent hello sheds all detail | 1 of 7 | 420 to 2,078 |
+| The same for 2 s after five urgent hellos | 1 of 9 | 429 to 3,300 |
+| **And for a backlog with 20 hellos in a sample (chosen)** | 0 of 10 | 243 to 778 |
+
+In the failure of the fifth row, 39 viewers that the lost relay had just admitted froze for about 2 s or more. Why they waited was not traced, and ten runs do not show that it is gone.
+
+**Cost.** In `overload_in_join_storm.toml`, the admitted viewers had 73, 76, 98, 99 and 100% good seconds, against 100% in three runs before. The full-size storms were not run again.

@@ -58,6 +58,9 @@ constexpr double hello_interval_factor = 0.62;
 // thread saturated for seconds, and delay the handshakes of viewers that have no picture.
 constexpr int min_failover_hello_count = 5;
 constexpr Duration failover_duration = 2s;
+// With this many hellos in a sample, a backlog overflows the socket. Their senders then repeat
+// them without backoff, which keeps the thread saturated unless it sheds all detail.
+constexpr int min_storm_hello_count = 20;
 
 }  // namespace
 
@@ -96,15 +99,18 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
   }
   const Duration lag = measure_lag(now, state);
   shed_layers(now, lag, state.layer_count);
-  if (now < failover_end_time_ && urgent_hello_count_ >= min_failover_hello_count &&
-      busy_fraction >= overload_utilization && usage.work > full_utilization) {
-    shed_layer_count_ = std::max(state.layer_count - 1, 0);
-    next_increase_time_ = now + increase_interval_;
-  }
 
   const Duration backlog = lag - backlog_threshold -
                            std::chrono::floor<Duration>(catch_up_tolerance * mean_usage_.work *
                                                         std::max(1 - offered_fraction_, 0.0));
+  const bool is_failover =
+      now < failover_end_time_ && urgent_hello_count_ >= min_failover_hello_count;
+  const bool is_storm = std::exchange(hello_count_, 0) >= min_storm_hello_count;
+  if (busy_fraction >= overload_utilization && usage.work > full_utilization &&
+      (is_failover || (is_storm && backlog >= lag_per_layer))) {
+    shed_layer_count_ = std::max(state.layer_count - 1, 0);
+    next_increase_time_ = now + increase_interval_;
+  }
   const int removed_count =
       shed_layer_count_ + static_cast<int>(std::max(backlog, 0us) / lag_per_layer);
   const bool has_full_detail = removed_count == 0 || state.layer_count == 0;
@@ -188,6 +194,7 @@ void CpuGovernor::record_urgent_hello(TimePoint now) {
 }
 
 bool CpuGovernor::admit_hello(TimePoint now) {
+  ++hello_count_;
   if (!hello_interval_ || now - *hello_interval_ < last_hello_time_) return false;
   last_hello_time_ = now;
   return true;

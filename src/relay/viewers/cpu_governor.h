@@ -25,7 +25,8 @@ struct ThreadState {
 //     the load and the number of streams, and permits the return of layers.
 //   - Lag: how far the thread is behind its frames, apart from its longest stall. This sheds
 //     layers and refuses handshakes. A CPU quota shows as lag, too.
-// While it takes over another relay's viewers, one saturated sample sheds all detail.
+// While it takes over another relay's viewers, one saturated sample sheds all detail. So does a
+// backlog in a join storm.
 class CpuGovernor {
  public:
   // A frame interval: a relay works in one burst for each frame.
@@ -99,6 +100,7 @@ class CpuGovernor {
 
   std::optional<Duration> hello_interval_ = 0us;  // None while all are refused.
   TimePoint last_hello_time_ = TimePoint::min();
+  int hello_count_ = 0;  // Since the last sample.
 
   int urgent_hello_count_ = 0;  // Without a pause of failover_duration.
   TimePoint failover_end_time_ = TimePoint::min();

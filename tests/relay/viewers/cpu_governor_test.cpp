@@ -275,5 +275,19 @@ TEST(CpuGovernorFailoverTest, OnlyASaturatedSampleSoonAfterSeveralUrgentHellosSh
   EXPECT_EQ(get_layer_limit(5, 0s, 10ms), max_layer_count);  // A stall.
 }
 
+TEST(CpuGovernorFailoverTest, ABacklogShedsAllDetailOnlyInAJoinStorm) {
+  const auto get_layer_limit = [](int hello_count) {
+    CpuGovernor governor;
+    for (Duration time = 0ms; time <= 120ms; time += 40ms) {
+      for (int index = 0; index < hello_count; ++index) governor.admit_hello(TimePoint(time));
+      governor.add_sample(TimePoint(time),
+                          {.busy_time = time, .cpu_time = time, .layer_count = 12});
+    }
+    return governor.get_layer_limit();
+  };
+  EXPECT_EQ(get_layer_limit(20), 1);
+  EXPECT_GT(get_layer_limit(19), 1);
+}
+
 }  // namespace
 }  // namespace voxcast
