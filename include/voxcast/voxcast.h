@@ -89,7 +89,7 @@ typedef struct voxcast_point {
 typedef struct voxcast_frame {
   const voxcast_point* points; /* Valid until the next voxcast_viewer_get_frame(). */
   uint32_t point_count;
-  uint32_t layer_count;
+  uint32_t layer_count;    /* Without the top layer if only a part of the stage has it. */
   int64_t capture_time_us; /* On the cluster timebase. Increases with each new frame. */
   int64_t age_us;          /* Estimated time from capture to display_time_us. */
   float voxel_size_m;
