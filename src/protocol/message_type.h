@@ -35,6 +35,8 @@ enum class MessageType : std::uint8_t {
   CaptureClockResponse = 0x29,
   TimeServiceRequest = 0x2a,
   TimeServiceResponse = 0x2b,
+  TilePlan = 0x2c,
+  TileReport = 0x2d,
   ReverseOffer = 0x30,
   ReverseRequest = 0x31,
   ForwardedRequest = 0x32,
