@@ -151,7 +151,8 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
          .storage = storage,
          .capture_bound = units.front().layer_index == 0 ? header.capture_bound : std::nullopt,
          .slice_table = units.front().layer_index == 1 ? header.slice_table : ByteSpan(),
-         .hints = header.hints});
+         .hints = header.hints,
+         .tile_id = header.tile_id});
   }
 }
 

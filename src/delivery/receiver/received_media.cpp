@@ -13,6 +13,7 @@ SharedLayer make_shared_layer(const ReceivedLayer& layer, std::optional<CaptureB
                       .slices = std::vector<EncodedSlice>(layer.bounds.size()),
                       .role = layer.units.front().role,
                       .capture_bound = local_bound,
+                      .tile_id = layer.tile_id,
                       .slice_table = Bytes(layer.slice_table.begin(), layer.slice_table.end())};
   for (const FrameUnit& unit : layer.units) {
     EncodedSlice& slice = result.slices[unit.slice_index];

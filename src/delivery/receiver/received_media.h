@@ -26,6 +26,7 @@ struct ReceivedLayer {
   std::optional<CaptureBound> capture_bound = {};  // Of a base layer, on the sender's clock.
   ByteSpan slice_table = {};                       // Of layer 1 from a backbone sender.
   std::span<const SliceHint> hints = {};           // Those of its block.
+  TileId tile_id = 0;
 };
 
 // What one packet completed; usually nothing.

@@ -113,6 +113,7 @@ MutableByteSpan OutgoingBlock::get_parity_message(std::size_t fragment_index) {
 
 void OutgoingBlock::add_layer(const EncodedLayer& layer) {
   buffers_->header.frame_id = layer.frame_id;
+  buffers_->header.tile_id = layer.tile_id;
   buffers_->header.reference_time = layer.reference_time;
   if (content_.has_capture_bound && layer.layer_index == 0)
     buffers_->header.capture_bound = layer.capture_bound;

@@ -14,6 +14,7 @@ constexpr std::uint8_t is_last_flag = 1;
 constexpr std::uint8_t has_bounds_flag = 2;
 constexpr std::uint8_t has_capture_bound_flag = 4;
 constexpr std::uint8_t has_hints_flag = 8;
+constexpr std::uint8_t has_tile_id_flag = 16;
 
 constexpr Duration uncertainty_unit = 100us;
 constexpr std::int64_t unknown_uncertainty = UINT16_MAX;
@@ -114,10 +115,11 @@ void write_layers(ByteWriter& writer, const BlockHeader& header) {
   writer.write<std::int64_t>(header.reference_time.time_since_epoch().count());
   writer.write_varint(header.layer_count);
   writer.write_varint(header.full_layer_count);
-  writer.write_varint((header.is_last ? is_last_flag : 0) |
-                      (header.bounds.empty() ? 0 : has_bounds_flag) |
-                      (header.capture_bound ? has_capture_bound_flag : 0) |
-                      (header.hints.empty() ? 0 : has_hints_flag));
+  writer.write_varint(
+      (header.is_last ? is_last_flag : 0) | (header.bounds.empty() ? 0 : has_bounds_flag) |
+      (header.capture_bound ? has_capture_bound_flag : 0) |
+      (header.hints.empty() ? 0 : has_hints_flag) | (header.tile_id == 0 ? 0 : has_tile_id_flag));
+  if (header.tile_id != 0) writer.write_varint(header.tile_id);
   if (header.capture_bound) write_capture_bound(writer, *header.capture_bound);
   if (!header.hints.empty()) write_hints(writer, header.hints);
   std::size_t unit_index = 0;
@@ -178,8 +180,10 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
   header.reference_time = ClusterTime(Duration(reader.read<std::int64_t>()));
   header.layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
   header.full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
-  const auto flags = reader.read_varint<std::uint8_t>(is_last_flag | has_bounds_flag |
-                                                      has_capture_bound_flag | has_hints_flag);
+  const auto flags = reader.read_varint<std::uint8_t>(
+      is_last_flag | has_bounds_flag | has_capture_bound_flag | has_hints_flag | has_tile_id_flag);
+  if ((flags & has_tile_id_flag) != 0)
+    header.tile_id = reader.read_varint<TileId>(max_tile_count - 1);
   header.is_last = (flags & is_last_flag) != 0;
   if ((flags & has_capture_bound_flag) != 0) header.capture_bound = read_capture_bound(reader);
   if ((flags & has_hints_flag) != 0 && !read_hints(reader, header.hints)) return false;
@@ -195,6 +199,7 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
 void BlockHeader::clear() {
   audio.clear();
   layers.clear();
+  tile_id = 0;
   capture_bound.reset();
   units.clear();
   bounds.clear();

@@ -32,6 +32,7 @@ struct BlockHeader {
   std::vector<Audio> audio;
   std::vector<Layer> layers;  // The fields below apply if there is at least one.
   FrameId frame_id;
+  TileId tile_id = 0;
   ClusterTime reference_time;
   std::optional<CaptureBound> capture_bound;
   std::uint8_t layer_count = 0;
