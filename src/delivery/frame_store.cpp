@@ -24,9 +24,21 @@ void evict_expired(RingBuffer<Element>& elements, TimePoint now, std::size_t min
 
 bool is_layer_valid(const EncodedLayer& layer) {
   return layer.layer_index < layer.layer_count && layer.layer_count <= max_layer_count &&
-         !layer.slices.empty() && layer.slices.size() <= max_slice_count &&
+         layer.tile_id < max_tile_count && !layer.slices.empty() &&
+         layer.slices.size() <= max_slice_count &&
          std::ranges::none_of(
              layer.slices, [](const EncodedSlice& slice) { return slice.key_payload.empty(); });
+}
+
+// Returns false for a duplicate.
+bool insert_layer(StoredFrame& frame, SharedLayer layer) {
+  SharedLayer& slot = frame.layers[layer->layer_index];
+  if (slot) return false;
+  slot = std::move(layer);
+  while (frame.prefix_layer_count < max_layer_count && frame.layers[frame.prefix_layer_count]) {
+    ++frame.prefix_layer_count;
+  }
+  return true;
 }
 
 }  // namespace
@@ -49,17 +61,14 @@ bool FrameStore::add_layer(TimePoint now, ClusterTime cluster_now, SharedLayer l
   if (!layer || !is_layer_valid(*layer)) return false;
   const Duration age = cluster_now - layer->frame_id.capture_time;
   if (age > max_backbone_age) return false;
+  if (layer->tile_id == 0) return store_layer(now, age, std::move(layer)) != nullptr;
 
-  const std::uint64_t frame_index = find_or_add_frame(now, age, layer->frame_id);
-  StoredFrame& frame = frames_[frame_index];
-  const int layer_index = layer->layer_index;
-  if (frame.layers[layer_index]) return false;
-  frame.layers[layer_index] = std::move(layer);
-  while (frame.prefix_layer_count < max_layer_count && frame.layers[frame.prefix_layer_count]) {
-    ++frame.prefix_layer_count;
-  }
-  layer_arrivals_.push_back({frame_index, layer_index});
-  return true;
+  tile_stores_.resize(max_tile_count);
+  std::unique_ptr<FrameStore>& tile_store = tile_stores_[layer->tile_id];
+  if (!tile_store) tile_store = std::make_unique<FrameStore>();
+  const StoredFrame* tile = tile_store->store_layer(now, age, layer);
+  if (tile != nullptr) attach_tile(*tile, layer);
+  return tile != nullptr;
 }
 
 bool FrameStore::add_audio(TimePoint now, ClusterTime cluster_now, AudioPacket packet) {
@@ -102,7 +111,16 @@ const SliceOffer* FrameStore::get_slice_offer(std::uint64_t frame_index) const {
   return slice_offer_->has_ladder_of(layers) ? slice_offer_.get() : nullptr;
 }
 
-std::uint64_t FrameStore::find_or_add_frame(TimePoint now, Duration age, const FrameId& frame_id) {
+const StoredFrame* FrameStore::store_layer(TimePoint now, Duration age, SharedLayer layer) {
+  const LayerArrival arrival{find_or_add_frame(now, age, *layer), layer->layer_index};
+  if (!insert_layer(frames_[arrival.frame_index], std::move(layer))) return nullptr;
+  layer_arrivals_.push_back(arrival);
+  return &frames_[arrival.frame_index];
+}
+
+std::uint64_t FrameStore::find_or_add_frame(TimePoint now, Duration age,
+                                            const EncodedLayer& layer) {
+  const FrameId& frame_id = layer.frame_id;
   for (auto index = frames_.get_end_index(); index-- > frames_.get_begin_index();) {
     if (frames_[index].frame_id == frame_id) return index;
   }
@@ -113,9 +131,45 @@ std::uint64_t FrameStore::find_or_add_frame(TimePoint now, Duration age, const F
   while (!layer_arrivals_.empty() && !frames_.contains(layer_arrivals_.front().frame_index)) {
     layer_arrivals_.pop_front();
   }
-  frames_.push_back({.frame_id = frame_id, .local_capture_time = now - age, .arrival_time = now});
+  frames_.push_back({.frame_id = frame_id,
+                     .local_capture_time = now - age,
+                     .arrival_time = now,
+                     .tile_id = layer.tile_id});
   frame_interval_.add_frame(frame_id.capture_time);
+  collect_tiles(now, frames_.back());
   return frames_.get_end_index() - 1;
+}
+
+bool FrameStore::is_same_capture(const StoredFrame& frame, const StoredFrame& tile) const {
+  return std::chrono::abs(frame.frame_id.capture_time - tile.frame_id.capture_time) <
+         frame_interval_.get_interval() / 2;
+}
+
+// tile is in an inner store, and has just taken layer.
+void FrameStore::attach_tile(const StoredFrame& tile, const SharedLayer& layer) {
+  for (auto index = frames_.get_end_index(); index-- > frames_.get_begin_index();) {
+    StoredFrame& frame = frames_[index];
+    if (!is_same_capture(frame, tile)) continue;
+    const auto match = std::ranges::find(frame.tiles, tile.frame_id, &StoredFrame::frame_id);
+    if (match != frame.tiles.end()) {
+      insert_layer(*match, layer);
+    } else if (frame.tiles.size() < max_tile_count) {
+      frame.tiles.push_back(tile);
+    }
+  }
+}
+
+// Adds the tiles that arrived before frame, and frees those of encoders that have stopped.
+void FrameStore::collect_tiles(TimePoint now, StoredFrame& frame) {
+  for (const std::unique_ptr<FrameStore>& tile_store : tile_stores_) {
+    if (!tile_store) continue;
+    RingBuffer<StoredFrame>& tiles = tile_store->frames_;
+    evict_expired(tiles, now, 0, max_stored_frame_count);
+    for (auto index = tiles.get_begin_index(); index < tiles.get_end_index(); ++index) {
+      if (is_same_capture(frame, tiles[index]) && frame.tiles.size() < max_tile_count)
+        frame.tiles.push_back(tiles[index]);
+    }
+  }
 }
 
 }  // namespace voxcast

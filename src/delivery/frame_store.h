@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "codec/encoded_frame.h"
 #include "core/audio_packet.h"
@@ -26,6 +27,10 @@ struct StoredFrame {
   TimePoint arrival_time;        // Of the first layer that arrived.
   int prefix_layer_count = 0;    // Layers 0 to prefix_layer_count - 1 have all arrived.
   std::array<SharedLayer, max_layer_count> layers;
+  TileId tile_id = 0;
+  // The tiles that were captured within half a frame interval of this frame, in order of arrival.
+  // An element keeps its index. Two streams may have the same tile_id, or overlapping boxes.
+  std::vector<StoredFrame> tiles = {};
 
   std::span<const SharedLayer> get_prefix() const {
     return std::span(layers).first(prefix_layer_count);
@@ -51,6 +56,9 @@ struct StoredAudio {
 // The recent layers and audio of one stage, stored once and read by every MediaSender of that
 // stage on the same thread. The owner chooses the stream: it may change on any frame. Layers and
 // frames may arrive in any order.
+//
+// Each tile id has an inner store, which backbone senders read. Viewer senders find the same layers
+// in StoredFrame::tiles. Only the layers of the store's own stream are in get_layer_arrivals().
 class FrameStore {
  public:
   // Both return false for a duplicate, or for a capture time older than max_backbone_age.
@@ -64,6 +72,10 @@ class FrameStore {
   const RingBuffer<StoredFrame>& get_frames() const { return frames_; }
   const RingBuffer<LayerArrival>& get_layer_arrivals() const { return layer_arrivals_; }
   const RingBuffer<StoredAudio>& get_audio() const { return audio_; }
+  // Returns null until a layer of that tile has been added. The result lives as long as this store.
+  const FrameStore* find_tile_store(TileId tile_id) const {
+    return tile_id < tile_stores_.size() ? tile_stores_[tile_id].get() : nullptr;
+  }
   // A sender budgets a frame for at most 200 ms, since it must arrive within max_frame_age.
   Duration get_frame_interval() const {
     return std::min<Duration>(frame_interval_.get_interval(), 200ms);
@@ -86,11 +98,17 @@ class FrameStore {
   const SliceOffer* get_slice_offer(std::uint64_t frame_index) const;
 
  private:
-  std::uint64_t find_or_add_frame(TimePoint now, Duration age, const FrameId& frame_id);
+  // Returns the frame that took layer, or null for a duplicate.
+  const StoredFrame* store_layer(TimePoint now, Duration age, SharedLayer layer);
+  std::uint64_t find_or_add_frame(TimePoint now, Duration age, const EncodedLayer& layer);
+  bool is_same_capture(const StoredFrame& frame, const StoredFrame& tile) const;
+  void attach_tile(const StoredFrame& tile, const SharedLayer& layer);
+  void collect_tiles(TimePoint now, StoredFrame& frame);
 
   RingBuffer<StoredFrame> frames_;  // In order of first arrival.
   RingBuffer<LayerArrival> layer_arrivals_;
   RingBuffer<StoredAudio> audio_;
+  std::vector<std::unique_ptr<FrameStore>> tile_stores_;  // By tile id.
   FrameIntervalEstimator frame_interval_;
   Duration clock_error_{};
   mutable BlockCache block_cache_;

@@ -43,5 +43,44 @@ TEST(FrameStore, EstimatesTheFrameIntervalDespiteMissingFrames) {
   EXPECT_EQ(store.get_frame_interval(), 2 * test_frame_interval);
 }
 
+SharedLayer make_tile_layer(TileId tile_id, int frame_index, int layer_index,
+                            Duration capture_offset = {}) {
+  EncodedLayer layer = *make_test_layer(100 + tile_id, frame_index, layer_index);
+  layer.tile_id = tile_id;
+  layer.frame_id.capture_time += capture_offset;
+  return std::make_shared<const EncodedLayer>(std::move(layer));
+}
+
+TEST(FrameStore, JoinsTilesToTheirFrameInAnyOrderOfArrival) {
+  FrameStore store;
+  for (const SharedLayer& layer :
+       {make_tile_layer(7, 0, 1), make_tile_layer(7, 1, 0), make_test_layer(1, 0, 0),
+        make_tile_layer(2, 0, 0, 5ms), make_tile_layer(7, 0, 0), make_test_layer(1, 1, 0)}) {
+    EXPECT_TRUE(store.add_layer({}, test_start_time, layer));
+    EXPECT_FALSE(store.add_layer({}, test_start_time, layer));
+  }
+  const auto list_tiles = [](const StoredFrame& frame) {
+    std::vector<std::pair<int, int>> tiles;
+    for (const StoredFrame& tile : frame.tiles)
+      tiles.emplace_back(tile.tile_id, tile.prefix_layer_count);
+    return tiles;
+  };
+  ASSERT_EQ(store.get_frames().size(), 2U);
+  EXPECT_EQ(list_tiles(store.get_frames()[0]), (std::vector{std::pair{7, 2}, {2, 1}}));
+  EXPECT_EQ(list_tiles(store.get_frames()[1]), (std::vector{std::pair{7, 1}}));
+  EXPECT_EQ(store.get_layer_arrivals().size(), 2U);
+  EXPECT_EQ(store.find_tile_store(7)->get_layer_arrivals().size(), 3U);
+  EXPECT_EQ(store.find_tile_store(3), nullptr);
+  EXPECT_FALSE(store.add_layer({}, test_start_time, make_tile_layer(max_tile_count, 0, 0)));
+}
+
+TEST(FrameStore, FreesTheLayersOfATileThatHasStopped) {
+  FrameStore store;
+  const SharedLayer layer = make_tile_layer(1, 0, 0);
+  store.add_layer({}, test_start_time, layer);
+  store.add_layer(TimePoint(1s), test_start_time + 1s, make_test_layer(1, 30, 0));
+  EXPECT_EQ(layer.use_count(), 1);
+}
+
 }  // namespace
 }  // namespace voxcast
