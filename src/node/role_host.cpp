@@ -159,7 +159,8 @@ nlohmann::json RoleHost::get_status(TimePoint now) const {
   status["has_unsigned_records"] = follower_.has_unsigned_records();
   status["revoked_ticket_count"] = follower_.get_log().get_revocations().count_revocations();
   const UdpCounters& udp = process_.get_network().get_udp_counters();
-  status["udp"] = {{"send_errors_total", udp.send_error_count.load()},
+  status["udp"] = {{"sent_bytes_total", udp.sent_size.load()},
+                   {"send_errors_total", udp.send_error_count.load()},
                    {"receive_drops_total", udp.receive_drop_count.load()}};
   if (is_synchronized)
     status["cluster_time_seconds"] =

@@ -101,7 +101,10 @@ std::size_t send_datagram_runs(int descriptor, std::span<const DatagramRun> runs
     const int sent_count =
         sendmmsg(descriptor, &messages[index], runs.size() - index, MSG_DONTWAIT);
     if (sent_count > 0) {
-      index += sent_count;
+      std::uint64_t sent_size = 0;
+      for (const std::size_t end = index + sent_count; index < end; ++index)
+        sent_size += runs[index].bytes.size();
+      if (counters) counters->sent_size += sent_size;
       continue;
     }
     if (errno == EAGAIN) break;

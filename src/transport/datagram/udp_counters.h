@@ -5,8 +5,9 @@
 
 namespace voxcast {
 
-// Datagrams that were lost on this machine, summed over the sockets of any number of threads.
+// Sums over the sockets of any number of threads.
 struct UdpCounters {
+  std::atomic<std::uint64_t> sent_size = 0;  // Of the payloads. It omits sends retried without GSO.
   // Rejected by the kernel, or beyond both the send buffer and the socket's backlog.
   std::atomic<std::uint64_t> send_error_count = 0;
   // The kernel's count of receive-buffer overflows, which includes the handshakes that a saturated

@@ -15,6 +15,7 @@ Membership make_view(Membership membership, const std::set<NodeName>& source_nam
 
 // The roots may forward different encoders' streams, and one that stalls loses layers that others
 // deliver. So each root of each region is in a group of its own, with the relay that replaces it.
+// A subregion has only the streams of its parent region.
 std::vector<std::set<NodeName>> group_source_relays(const Membership& membership,
                                                     const StageName& stage) {
   std::map<std::string, std::vector<NodeName>> names_by_region;
@@ -23,6 +24,10 @@ std::vector<std::set<NodeName>> group_source_relays(const Membership& membership
   }
   std::vector<std::set<NodeName>> groups;
   for (const auto& [region, names] : names_by_region) {
+    const std::size_t separator_index = region.rfind('/');
+    if (separator_index != std::string::npos &&
+        names_by_region.contains(region.substr(0, separator_index)))
+      continue;
     for (std::size_t index = 0; index < std::min(roots_per_region, names.size()); ++index) {
       groups.push_back({names[index]});
       if (index + roots_per_region < names.size())

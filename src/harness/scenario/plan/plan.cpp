@@ -12,6 +12,8 @@ constexpr int control_node_count = 3;
 constexpr int audio_source_count = 2;  // For each stage, so that one stands by.
 constexpr double max_first_timestamp_s = 1e12;
 
+constexpr Duration max_subregion_delay = 5ms;  // One way, between two parts of one region.
+
 ClusterTime get_first_timestamp(const CaptureSpec& capture) {
   if (capture.first_timestamp_us > 0) return ClusterTime(Duration(capture.first_timestamp_us));
   return ClusterTime(from_seconds(
@@ -182,8 +184,13 @@ Duration Plan::get_node_delay(int node_index, int other_node_index) const {
 
 Duration Plan::get_region_delay(int region_index, int other_region_index) const {
   if (region_index == other_region_index) return {};
-  return from_milliseconds(scenario.regions[region_index].backbone_delay_ms +
-                           scenario.regions[other_region_index].backbone_delay_ms);
+  const RegionSpec &region = scenario.regions[region_index],
+                   &other = scenario.regions[other_region_index];
+  const Duration delay = from_milliseconds(region.backbone_delay_ms + other.backbone_delay_ms);
+  const auto get_top_region = [](std::string_view name) { return name.substr(0, name.find('/')); };
+  return get_top_region(region.name) == get_top_region(other.name)
+             ? std::min<Duration>(delay, max_subregion_delay)
+             : delay;
 }
 
 Result<Plan> make_plan(Scenario scenario, const std::string& scale_name,
