@@ -127,6 +127,7 @@ void ArchiveNode::start_recording(const StageName& stage) {
   if (recording.subscriber) return;
   MediaCallbacks callbacks{.handle_layer =
                                [&recording](TimePoint, const SharedLayer& layer) {
+                                 if (layer->tile_id != 0) return;
                                  recording.record_capture(layer->frame_id.capture_time);
                                  recording.cutter.add_layer(layer);
                                },

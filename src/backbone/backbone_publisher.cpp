@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/topology.h"
 #include "control/log/stage_log.h"
 #include "delivery/sender/backbone_sender.h"
 #include "protocol/capture_clock.h"
@@ -73,17 +74,29 @@ void BackbonePublisher::set_offers_all_layers(const StageName& name, bool offers
     update_subscriptions(stage);
 }
 
+void BackbonePublisher::set_tile_plan(TimePoint /*now*/, const TilePlan& plan) {
+  TileEncoderList list;
+  for (const TileAssignment& tile : plan.tiles)
+    list.encoder_ranks.push_back(compute_rank(plan.stage, tile.encoder));
+  std::ranges::sort(list.encoder_ranks);
+  Stage& stage = stages_.at(plan.stage);
+  if (std::exchange(stage.tile_encoders, list) == list) return;
+  for (const Subscription* subscription : stage.subscriptions)
+    send_tile_encoders(stage, *subscription);
+}
+
 void BackbonePublisher::publish_layer(TimePoint now, ClusterTime cluster_now, const StageName& name,
                                       SharedLayer layer) {
-  if (layer->layer_index >= layer_limit_) return;
+  const TileId tile_id = layer->tile_id;
+  if (layer->layer_index >= layer_limit_ || (tile_id != 0 && layer_limit_ == 1)) return;
   Stage& stage = stages_.at(name);
-  if (stage.store.add_layer(now, cluster_now, std::move(layer))) send_media(now, stage);
+  if (stage.store.add_layer(now, cluster_now, std::move(layer))) send_media(now, stage, tile_id);
 }
 
 void BackbonePublisher::publish_audio(TimePoint now, ClusterTime cluster_now, const StageName& name,
                                       AudioPacket packet) {
   Stage& stage = stages_.at(name);
-  if (stage.store.add_audio(now, cluster_now, std::move(packet))) send_media(now, stage);
+  if (stage.store.add_audio(now, cluster_now, std::move(packet))) send_media(now, stage, 0);
 }
 
 void BackbonePublisher::set_layer_limit(int layer_limit) {
@@ -106,12 +119,13 @@ void BackbonePublisher::handle_message(TimePoint now, ConnectionId connection, B
   const auto match = subscriptions_.find(connection);
   if (match == subscriptions_.end()) return;
   Subscription& subscription = match->second;
-  if (get_message_type(message) == MessageType::MediaFeedback && subscription.sender) {
-    subscription.sender->handle_feedback(now, message);
-    send_time_ = std::min(send_time_, subscription.sender->get_next_timeout());
+  if (get_message_type(message) == MessageType::MediaFeedback) {
+    handle_feedback(now, subscription, message);
   } else if (const auto frame_request = parse_message<FrameRequest>(message)) {
-    if (subscription.sender) subscription.sender->handle_request(now, *frame_request);
-    send_media(now, subscription);
+    BackboneSender* sender = subscription.find_sender(frame_request->tile_id);
+    if (sender == nullptr) return;
+    sender->handle_request(now, *frame_request);
+    send_pending(now, *sender);
   } else if (const auto request = parse_message<SubscribeRequest>(message)) {
     handle_request(now, subscription, *request);
   }
@@ -131,9 +145,10 @@ void BackbonePublisher::handle_timeout(TimePoint now) {
   if (now < send_time_) return;
   send_time_ = no_timeout;
   for (auto& [connection, subscription] : subscriptions_) {
-    if (!subscription.sender) continue;
-    if (now >= subscription.sender->get_next_timeout()) subscription.sender->send_pending(now);
-    send_time_ = std::min(send_time_, subscription.sender->get_next_timeout());
+    for (const auto& [tile_id, sender] : subscription.senders) {
+      if (now >= sender->get_next_timeout()) sender->send_pending(now);
+      send_time_ = std::min(send_time_, sender->get_next_timeout());
+    }
   }
 }
 
@@ -153,10 +168,29 @@ int BackbonePublisher::count_requested_layers(const StageName& name) const {
   return layer_count;
 }
 
+int BackbonePublisher::count_requested_tile_layers(const StageName& name, TileId tile_id) const {
+  int layer_count = 0;
+  for (const Subscription* subscription : stages_.at(name).subscriptions) {
+    if (!subscription->request.is_tile_only)
+      layer_count = std::max(layer_count, subscription->get_tile_layer_count(tile_id));
+  }
+  return layer_count;
+}
+
 bool BackbonePublisher::has_demand() const {
   return std::ranges::any_of(subscriptions_, [](const auto& entry) {
-    return entry.second.get_level() != SubscriptionLevel::None;
+    return entry.second.get_tile_level() != SubscriptionLevel::None;
   });
+}
+
+bool BackbonePublisher::has_tile_subscriber(const StageName& name) const {
+  return std::ranges::any_of(stages_.at(name).subscriptions, [](const Subscription* entry) {
+    return entry->request.is_tile_only && entry->get_tile_level() == SubscriptionLevel::AllLayers;
+  });
+}
+
+TimePoint BackbonePublisher::get_tile_feedback_time(const StageName& name) const {
+  return stages_.at(name).tile_feedback_time;
 }
 
 bool BackbonePublisher::has_subscriber(const StageName& name, Role role) const {
@@ -204,7 +238,7 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   const bool was_served = subscription.get_level() != SubscriptionLevel::None;
   subscription.request = request;
   subscription.request_time = now;
-  if (subscription.peer.role == Role::Relay) {
+  if (subscription.peer.role == Role::Relay && !request.is_tile_only) {
     send_control_message(transport_, subscription.connection,
                          CaptureClockResponse{.request_sequence_number = request.sequence_number,
                                               .request_receive_time = now,
@@ -216,10 +250,11 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
     send_control_message(transport_, subscription.connection, stage.missing_rigs);
   const bool is_admitted = admit_fallback(now, stage, subscription, was_served);
   subscription.status.is_accepted =
-      request.level == SubscriptionLevel::None ||
+      request.level == SubscriptionLevel::None || request.is_tile_only ||
       (is_admitted && listener_.accept_subscription(subscription.peer, request));
   update_subscription(stage, subscription);
-  send_media(now, subscription);
+  send_tile_encoders(stage, subscription);
+  for (const auto& [tile_id, sender] : subscription.senders) send_pending(now, *sender);
   expiry_check_time_ = std::min(expiry_check_time_, now + expiry_check_interval);
   listener_.handle_subscription_change(now, request.stage);
 }
@@ -256,7 +291,7 @@ void BackbonePublisher::update_subscriptions(const Stage& stage) {
   for (Subscription* subscription : stage.subscriptions) update_subscription(stage, *subscription);
 }
 
-// Sends the status, and configures the sender to match it.
+// Sends the status, and configures the senders to match it.
 void BackbonePublisher::update_subscription(const Stage& stage, Subscription& subscription) {
   subscription.status = {.sequence_number = subscription.status.sequence_number + 1,
                          .request_sequence_number = subscription.request.sequence_number,
@@ -268,43 +303,78 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                          .rig_contact = stage.rig_contact};
   send_control_message(transport_, subscription.connection, subscription.status);
 
-  const SubscriptionLevel level = subscription.get_level();
-  if (level == SubscriptionLevel::None) {
-    if (subscription.sender) subscription.sender->set_earliest_capture_time(ClusterTime::max());
-    return;
-  }
-  if (!subscription.sender) {
-    subscription.sender = std::make_unique<BackboneSender>(
-        transport_, subscription.connection, stage.store,
-        MediaSenderOptions{.mode = SenderMode::Backbone,
-                           .transport_kind = subscription.peer.kind,
-                           .sends_capture_bounds = subscription.peer.role == Role::Relay});
-  }
-  const bool gets_all_layers = stage.offers_all_layers && subscription.peer.role == Role::Relay &&
-                               subscription.request.fallback_priority == 0;
-  subscription.sender->set_layer_limit(
-      gets_all_layers ? std::clamp<int>(subscription.request.layer_limit, 1, max_layer_count)
-                      : subscription.get_layer_count());
-  subscription.sender->set_offered_layer_count(subscription.peer.role == Role::Relay &&
-                                                       !subscription.is_base_only
-                                                   ? subscription.request.layer_limit
-                                                   : 0);
   // A subscriber's log only grows, so a confirmation holds also once it has a later command.
   const StageStateVersion& peer_state = subscription.request.stage_state;
   subscription.has_confirmed_state |=
       peer_state.state == stage.state.state && peer_state.command_id == stage.state.command_id;
-  subscription.sender->set_earliest_capture_time(get_earliest_capture_time(
-      stage.state, subscription.peer.role, subscription.has_confirmed_state));
+  for (TileId tile_id = 0; tile_id < max_tile_count; ++tile_id)
+    update_sender(stage, subscription, tile_id);
 }
 
-void BackbonePublisher::send_media(TimePoint now, const Stage& stage) {
-  for (Subscription* subscription : stage.subscriptions) send_media(now, *subscription);
+// Creates the sender if the subscription needs it and the store has that tile.
+void BackbonePublisher::update_sender(const Stage& stage, Subscription& subscription,
+                                      TileId tile_id) {
+  const FrameStore* store = tile_id == 0 ? &stage.store : stage.store.find_tile_store(tile_id);
+  if (store == nullptr) return;
+  BackboneSender* sender = subscription.find_sender(tile_id);
+  if ((tile_id == 0 ? subscription.get_level() : subscription.get_tile_level()) ==
+      SubscriptionLevel::None) {
+    if (sender != nullptr) sender->set_earliest_capture_time(ClusterTime::max());
+    return;
+  }
+  const bool is_relay = subscription.peer.role == Role::Relay;
+  if (sender == nullptr) {
+    subscription.senders[tile_id] = std::make_unique<BackboneSender>(
+        transport_, subscription.connection, *store,
+        MediaSenderOptions{.mode = SenderMode::Backbone,
+                           .transport_kind = subscription.peer.kind,
+                           .channel = tile_id,
+                           .sends_capture_bounds = is_relay});
+    sender = subscription.find_sender(tile_id);
+  }
+  const SubscribeRequest& request = subscription.request;
+  if (tile_id == 0) {
+    const bool gets_all_layers =
+        stage.offers_all_layers && is_relay && request.fallback_priority == 0;
+    sender->set_layer_limit(gets_all_layers
+                                ? std::clamp<int>(request.layer_limit, 1, max_layer_count)
+                                : subscription.get_layer_count());
+    sender->set_offered_layer_count(is_relay && !subscription.is_base_only ? request.layer_limit
+                                                                           : 0);
+  } else {
+    sender->set_layer_limit(subscription.get_tile_layer_count(tile_id));
+    sender->set_offered_layer_count(is_relay ? subscription.get_offered_tile_layer_count(tile_id)
+                                             : 0);
+  }
+  sender->set_earliest_capture_time(get_earliest_capture_time(stage.state, subscription.peer.role,
+                                                              subscription.has_confirmed_state));
 }
 
-void BackbonePublisher::send_media(TimePoint now, Subscription& subscription) {
-  if (!subscription.sender) return;
-  subscription.sender->send_pending(now);
-  send_time_ = std::min(send_time_, subscription.sender->get_next_timeout());
+void BackbonePublisher::handle_feedback(TimePoint now, const Subscription& subscription,
+                                        ByteSpan message) {
+  const TileId tile_id = read_media_channel(message);
+  BackboneSender* sender = subscription.find_sender(tile_id);
+  if (sender == nullptr || !sender->handle_feedback(now, message)) return;
+  send_time_ = std::min(send_time_, sender->get_next_timeout());
+  if (tile_id != 0) stages_.at(subscription.request.stage).tile_feedback_time = now;
+}
+
+void BackbonePublisher::send_tile_encoders(const Stage& stage, const Subscription& subscription) {
+  if (!stage.tile_encoders.encoder_ranks.empty() && !subscription.is_base_only &&
+      subscription.get_level() != SubscriptionLevel::None)
+    send_control_message(transport_, subscription.connection, stage.tile_encoders);
+}
+
+void BackbonePublisher::send_media(TimePoint now, const Stage& stage, TileId tile_id) {
+  for (Subscription* subscription : stage.subscriptions) {
+    if (!subscription->senders.contains(tile_id)) update_sender(stage, *subscription, tile_id);
+    if (BackboneSender* sender = subscription->find_sender(tile_id)) send_pending(now, *sender);
+  }
+}
+
+void BackbonePublisher::send_pending(TimePoint now, BackboneSender& sender) {
+  sender.send_pending(now);
+  send_time_ = std::min(send_time_, sender.get_next_timeout());
 }
 
 void BackbonePublisher::close_expired_subscriptions(TimePoint now) {

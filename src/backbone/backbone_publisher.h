@@ -7,6 +7,7 @@
 #include "backbone/backbone_status.h"
 #include "cluster/membership.h"
 #include "delivery/media_sender.h"
+#include "protocol/tile_messages.h"
 
 namespace voxcast {
 
@@ -21,6 +22,9 @@ constexpr int get_layer_limit(SubscriptionLevel level) {
 //
 // A relay gets no frame that this node knows to be off air until it has confirmed that it knows the
 // stage's state too. The state therefore precedes such frames down the whole tree.
+//
+// Each tile has its own sender on the subscription's connection, with the tile id as its channel.
+// A late or lost tile therefore delays neither the base layer nor another tile.
 class BackbonePublisher : public StateMachine {
  public:
   class Listener {
@@ -47,6 +51,8 @@ class BackbonePublisher : public StateMachine {
   // While true, a relay of the tree that subscribes to the base layer gets all layers up to its
   // layer_limit, so that it holds whole frames when it fails over to this node.
   void set_offers_all_layers(const StageName& name, bool offers_all_layers);
+  // For a base encoder: tells the subscribers which encoders the plan lists.
+  void set_tile_plan(TimePoint now, const TilePlan& plan);
   void publish_layer(TimePoint now, ClusterTime cluster_now, const StageName& name,
                      SharedLayer layer);
   void publish_audio(TimePoint now, ClusterTime cluster_now, const StageName& name,
@@ -66,7 +72,14 @@ class BackbonePublisher : public StateMachine {
   SubscriptionLevel get_demand(const StageName& name) const;
   // The most layers that any of them takes.
   int count_requested_layers(const StageName& name) const;
+  // The same for one tile.
+  int count_requested_tile_layers(const StageName& name, TileId tile_id) const;
   bool has_demand() const;
+  // Of the methods that describe subscribers, only has_demand() and these two count the requests
+  // with is_tile_only.
+  bool has_tile_subscriber(const StageName& name) const;
+  // Returns when a subscriber last sent feedback on a tile, or TimePoint::min().
+  TimePoint get_tile_feedback_time(const StageName& name) const;
   bool has_subscriber(const StageName& name, Role role) const;
   // True if an accepted request of the stage has is_probe.
   bool has_probe(const StageName& name) const;
@@ -86,15 +99,33 @@ class BackbonePublisher : public StateMachine {
     // It has no fallback slot and no other source, and is served likewise, without detail.
     bool is_base_only = false;
     TimePoint refusal_time = no_timeout;  // The first since it last had a source.
-    // Lasts as long as the connection once created, since the receiver's state does.
-    std::unique_ptr<BackboneSender> sender;
+    // By tile id; 0 is the base stream. A sender lasts as long as the connection once created,
+    // since the receiver's state does.
+    std::map<TileId, std::unique_ptr<BackboneSender>> senders;
 
+    BackboneSender* find_sender(TileId tile_id) const {
+      const auto match = senders.find(tile_id);
+      return match == senders.end() ? nullptr : match->second.get();
+    }
     SubscriptionLevel get_level() const {
+      return request.is_tile_only ? SubscriptionLevel::None : get_tile_level();
+    }
+    SubscriptionLevel get_tile_level() const {
       if (!status.is_accepted || request.is_probe) return SubscriptionLevel::None;
       return is_base_only ? std::min(request.level, SubscriptionLevel::Base) : request.level;
     }
     int get_layer_count() const {
       return std::clamp<int>(request.layer_limit, 1, get_layer_limit(get_level()));
+    }
+    // Layer 0 of a tile is useless without layer 1.
+    int get_offered_tile_layer_count(TileId tile_id) const {
+      const int layer_limit = std::min(request.get_tile_layer_limit(tile_id), max_layer_count);
+      return layer_limit > 1 && !is_base_only ? layer_limit : 0;
+    }
+    int get_tile_layer_count(TileId tile_id) const {
+      return get_tile_level() == SubscriptionLevel::AllLayers
+                 ? get_offered_tile_layer_count(tile_id)
+                 : 0;
     }
   };
   struct Stage {
@@ -104,6 +135,8 @@ class BackbonePublisher : public StateMachine {
     MissingRigReport missing_rigs;
     RigContact rig_contact = RigContact::Unneeded;
     bool offers_all_layers = false;
+    TileEncoderList tile_encoders;
+    TimePoint tile_feedback_time = TimePoint::min();
     std::vector<Subscription*> subscriptions;
   };
 
@@ -113,8 +146,11 @@ class BackbonePublisher : public StateMachine {
   bool has_fallback_capacity(const Stage& stage, const Subscription& subscription) const;
   void update_subscriptions(const Stage& stage);
   void update_subscription(const Stage& stage, Subscription& subscription);
-  void send_media(TimePoint now, const Stage& stage);
-  void send_media(TimePoint now, Subscription& subscription);
+  void update_sender(const Stage& stage, Subscription& subscription, TileId tile_id);
+  void handle_feedback(TimePoint now, const Subscription& subscription, ByteSpan message);
+  void send_tile_encoders(const Stage& stage, const Subscription& subscription);
+  void send_media(TimePoint now, const Stage& stage, TileId tile_id);
+  void send_pending(TimePoint now, BackboneSender& sender);
   void close_expired_subscriptions(TimePoint now);
 
   Transport& transport_;

@@ -52,7 +52,7 @@ StageSubscriber::StageSubscriber(Transport& transport, const Timebase& timebase,
       timebase_(timebase),
       node_name_(std::move(node_name)),
       request_{.stage = std::move(stage), .level = SubscriptionLevel::AllLayers},
-      merger_(std::move(callbacks)) {}
+      callbacks_(std::move(callbacks)) {}
 
 StageSubscriber::~StageSubscriber() = default;
 
@@ -60,6 +60,7 @@ void StageSubscriber::set_membership(TimePoint now, const Membership& membership
   const StageRecord* stage = find_stage(membership, request_.stage);
   if (stage == nullptr) return;
   set_stage_record(now, *stage);
+  tile_links_.set_membership(membership, request_.stage);
   // A node whose own registration has lapsed keeps its last candidates.
   const NodeRecord* self = find_node(membership, node_name_);
   if (self == nullptr) return;
@@ -85,6 +86,11 @@ void StageSubscriber::set_layer_limit(TimePoint now, int layer_limit) {
   if (std::exchange(request_.layer_limit, layer_limit) != layer_limit) next_update_time_ = now;
 }
 
+void StageSubscriber::set_tile_layer_limits(TimePoint now, std::vector<std::uint8_t> layer_limits) {
+  if (layer_limits != request_.tile_layer_limits) next_update_time_ = now;
+  request_.tile_layer_limits = std::move(layer_limits);
+}
+
 void StageSubscriber::set_cpu_starved(TimePoint now, bool is_cpu_starved) {
   if (std::exchange(is_cpu_starved_, is_cpu_starved) != is_cpu_starved) next_update_time_ = now;
 }
@@ -106,6 +112,10 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
   if (get_message_type(message) == MessageType::Media) {
     const ReceivedMedia& media = link->handle_media(now, message);
     if (link == selector_.get_active_link()) fetcher_.record_active_packet(now);
+    if (read_media_channel(message) != 0) {
+      handle_tile_media(now, media);
+      return true;
+    }
     if (link == selector_.get_active_link() && link->is_encoder() && !media.audio_packets.empty())
       merger_.tolerate_lag_until(link->get_media_expiry_time());
     for (const AudioPacket& packet : media.audio_packets) {
@@ -119,7 +129,7 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
         handle_layer(now, *link, layer);
     }
   } else if (const auto notice = parse_message<FrameNotice>(message)) {
-    link->record_notice(now);
+    if (notice->tile_id == 0) link->record_notice(now);
     fetcher_.handle_notice(now, connection, link->get_min_round_trip_time(), *notice);
   } else if (const auto response = parse_message<CaptureClockResponse>(message)) {
     const auto utc_offset = timebase_.get_time_service().find_utc_offset(now);
@@ -127,6 +137,8 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
       encoder_offsets_.clear_bounds();
   } else if (const auto report = parse_message<MissingRigReport>(message)) {
     link->handle_missing_rigs(now, *report);
+  } else if (const auto list = parse_message<TileEncoderList>(message)) {
+    if (tile_links_.add_encoders(now, *list)) next_update_time_ = now;
   } else if (const auto status = parse_message<PublisherStatus>(message)) {
     if (link->handle_status(now, *status)) next_update_time_ = now;
   }
@@ -156,12 +168,13 @@ void StageSubscriber::handle_timeout(TimePoint now) {
   fetcher_.handle_timeout(now);
   if (now >= get_update_time()) update_links(now);
   for (const auto& link : links_) link->handle_timeout(now);
+  tile_links_.handle_timeout(now);
 }
 
 TimePoint StageSubscriber::get_next_timeout() const {
   if (deferred_timeout_) return *deferred_timeout_;
-  TimePoint timeout =
-      std::min({get_update_time(), merger_.get_next_timeout(), fetcher_.get_next_timeout()});
+  TimePoint timeout = std::min({get_update_time(), merger_.get_next_timeout(),
+                                fetcher_.get_next_timeout(), tile_links_.get_next_timeout()});
   for (const auto& link : links_) timeout = std::min(timeout, link->get_next_timeout());
   return timeout;
 }
@@ -201,7 +214,7 @@ SubscriberStatus StageSubscriber::get_status() const {
 }
 
 TimePoint StageSubscriber::get_update_time() const {
-  TimePoint time = next_update_time_;
+  TimePoint time = std::min(next_update_time_, tile_links_.get_request_time());
   for (const auto& link : links_) time = std::min(time, link->get_request_time());
   return time;
 }
@@ -213,7 +226,7 @@ SubscriptionLevel StageSubscriber::get_usable_level() const {
 
 UpstreamLink* StageSubscriber::find_link(ConnectionId connection) const {
   const auto match = std::ranges::find(links_, connection, &UpstreamLink::get_connection);
-  return match == links_.end() ? nullptr : match->get();
+  return match == links_.end() ? tile_links_.find_link(connection) : match->get();
 }
 
 bool StageSubscriber::accept_capture_time(TimePoint now, ClusterTime capture_time) {
@@ -222,6 +235,22 @@ bool StageSubscriber::accept_capture_time(TimePoint now, ClusterTime capture_tim
   if (is_forwardable(cluster_now, capture_time)) return true;
   if (capture_time > cluster_now) ++status_.future_timestamp_count;
   return false;
+}
+
+void StageSubscriber::handle_tile_media(TimePoint now, const ReceivedMedia& media) {
+  for (const ReceivedLayer& received : media.layers) {
+    if (is_cpu_starved_ || received.tile_id == 0 ||
+        !accept_capture_time(now, received.frame_id.capture_time))
+      continue;
+    const SharedLayer layer = make_shared_layer(received);
+    if (layer && tile_merger_.add_layer(layer->frame_id, layer->layer_index))
+      callbacks_.handle_layer(now, layer);
+  }
+}
+
+std::optional<int> StageSubscriber::count_prefix_layers(const FrameNotice& notice) const {
+  return notice.tile_id == 0 ? merger_.count_prefix_layers(notice.frame_id)
+                             : tile_merger_.count_prefix_layers(notice.frame_id);
 }
 
 void StageSubscriber::handle_layer(TimePoint now, UpstreamLink& link, const SharedLayer& layer) {
@@ -390,6 +419,12 @@ void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count
     request.is_probe = request.level != SubscriptionLevel::None && start_policy.should_probe(*link);
     link->maintain_subscription(now, std::move(request));
   }
+  // The idle links of a node that needs no tiles from the encoders spare it the handshakes later.
+  SubscribeRequest tile_request = request_;
+  if (get_usable_level() != SubscriptionLevel::AllLayers || active_link == nullptr ||
+      !active_link->is_encoder())
+    tile_request.level = SubscriptionLevel::None;
+  tile_links_.update_links(now, std::move(tile_request));
 }
 
 bool StageSubscriber::has_delivering_link(TimePoint now) const {

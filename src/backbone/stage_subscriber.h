@@ -9,6 +9,8 @@
 #include "backbone/subscriber/media_merger.h"
 #include "backbone/subscriber/parent_ranker.h"
 #include "backbone/subscriber/path_selector.h"
+#include "backbone/subscriber/tile_links.h"
+#include "backbone/subscriber/tile_merger.h"
 #include "cluster/timebase.h"
 #include "cluster/topology.h"
 #include "delivery/receiver/received_media.h"
@@ -18,10 +20,11 @@ namespace voxcast {
 
 // Receives one stage for a relay or archive node: all layers from one upstream node, and the base
 // layer and audio from a second, which also supplies the detail that is overdue from the first. It
-// replaces a path when its frames stop being fresh.
+// replaces a path when its frames stop being fresh. Tiles come like the other detail from a relay,
+// but from the tile encoders if the upstream node is a base encoder.
 //
-// The callbacks get each layer and audio packet once, one stream for each capture time, and nothing
-// from the future. After packet loss, layers and frames may come out of order, by up to
+// The callbacks get each layer and audio packet once, one base stream for each capture time, and
+// nothing from the future. After packet loss, layers and frames may come out of order, by up to
 // max_backbone_age. A callback must not call a non-const method of the subscriber.
 //
 // The owner forwards the transport's events; each handler returns false for a connection that is
@@ -38,6 +41,8 @@ class StageSubscriber : public StateMachine {
   // The initial level is AllLayers.
   void set_level(TimePoint now, SubscriptionLevel level);
   void set_layer_limit(TimePoint now, int layer_limit);
+  // As SubscribeRequest::tile_layer_limits.
+  void set_tile_layer_limits(TimePoint now, std::vector<std::uint8_t> layer_limits);
   // A node with CPU for no more than the base layer drops its second path, and waits longer.
   void set_cpu_starved(TimePoint now, bool is_cpu_starved);
 
@@ -61,6 +66,8 @@ class StageSubscriber : public StateMachine {
   TimePoint get_update_time() const;
   SubscriptionLevel get_usable_level() const;
   UpstreamLink* find_link(ConnectionId connection) const;
+  void handle_tile_media(TimePoint now, const ReceivedMedia& media);
+  std::optional<int> count_prefix_layers(const FrameNotice& notice) const;
   void handle_layer(TimePoint now, UpstreamLink& link, const SharedLayer& layer);
   SharedLayer import_layer(TimePoint now, UpstreamLink& link, const ReceivedLayer& layer);
   bool has_uncertain_clock(TimePoint now, UpstreamLink& link) const;
@@ -83,8 +90,11 @@ class StageSubscriber : public StateMachine {
   EncoderOffsetTable encoder_offsets_;
   std::vector<UpstreamCandidate> candidates_;
   std::vector<std::unique_ptr<UpstreamLink>> links_;
-  MediaMerger merger_;
-  FrameFetcher fetcher_{transport_, merger_};
+  TileLinks tile_links_{transport_};
+  MediaCallbacks callbacks_;
+  MediaMerger merger_{callbacks_};
+  TileMerger tile_merger_;
+  FrameFetcher fetcher_{transport_, std::bind_front(&StageSubscriber::count_prefix_layers, this)};
   ParentRanker ranker_;
   PathSelector selector_;
   SubscriberStatus status_;  // Without its links.

@@ -37,6 +37,7 @@ enum class MessageType : std::uint8_t {
   TimeServiceResponse = 0x2b,
   TilePlan = 0x2c,
   TileReport = 0x2d,
+  TileEncoderList = 0x2e,
   ReverseOffer = 0x30,
   ReverseRequest = 0x31,
   ForwardedRequest = 0x32,

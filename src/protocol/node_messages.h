@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "core/identity.h"
 #include "protocol/message_codec.h"
@@ -106,11 +108,30 @@ struct SubscribeRequest {
   std::uint8_t layer_limit = UINT8_MAX;  // Lower while the subscriber cannot use every layer.
   // To an encoder: send nothing and do not start the stage, but report the RigContact.
   bool is_probe = false;
+  // To an encoder of a TileEncoderList: send only tiles, and do not start the stage's base stream.
+  bool is_tile_only = false;
+  // By tile id. Replaces layer_limit for the tiles that it lists, if that is not lower.
+  std::vector<std::uint8_t> tile_layer_limits = {};
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage, self.level, self.stage_state,
                     self.is_only_source, self.fallback_priority, self.region, self.layer_limit,
-                    self.is_probe);
+                    self.is_probe, self.is_tile_only, self.tile_layer_limits);
   }
+
+  int get_tile_layer_limit(std::size_t tile_id) const {
+    return tile_id < tile_layer_limits.size() ? std::min(tile_layer_limits[tile_id], layer_limit)
+                                              : layer_limit;
+  }
+};
+
+// While a stage has tiles, a base encoder adds this to its answer to each SubscribeRequest, and
+// sends it at once when it changes. The size does not depend on the length of the nodes' names.
+struct TileEncoderList {
+  static constexpr MessageType type = MessageType::TileEncoderList;
+  // compute_rank() for the stage of each encoder in the TilePlan, spares included.
+  std::vector<std::uint64_t> encoder_ranks;
+  bool operator==(const TileEncoderList&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.encoder_ranks); }
 };
 
 enum class SourceState : std::uint8_t {

@@ -222,7 +222,7 @@ RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& n
     check_revocations(now);
     publisher_.publish_layer(now, timebase_.get_cluster_time(now), name, layer);
     broadcast_update_(now, ShardLayer{id, layer});
-    record_layer_timing(now, name, *layer);
+    if (layer->tile_id == 0) record_layer_timing(now, name, *layer);
   };
   const auto forward_audio = [this, id, name](TimePoint now, const AudioPacket& packet) {
     if (!may_forward_media()) return;

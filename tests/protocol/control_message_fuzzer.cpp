@@ -50,7 +50,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
                     ForwardedResponse, OutboundNodeList, AddressedRequest, SignedPayload>(
       {data, size});
-  check_round_trips<FrameNotice, FrameRequest>({data, size});
+  check_round_trips<FrameNotice, FrameRequest, TileEncoderList>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

@@ -2,21 +2,19 @@
 
 #include <algorithm>
 
-#include "backbone/subscriber/media_merger.h"
-
 namespace voxcast {
 namespace {
 
 // While the active path's packets arrive, a large frame may still be in transit.
 constexpr Duration max_transfer_duration = 20ms;
-// Covers max_frame_age at 120 frames a second.
-constexpr std::size_t max_notice_count = 48;
+// Covers max_frame_age of the base stream at 120 frames a second, and three frames of every tile.
+constexpr std::size_t max_notice_count = 48 + 3 * max_tile_count;
 
 }  // namespace
 
 void FrameFetcher::handle_notice(TimePoint now, ConnectionId connection, Duration round_trip_time,
                                  const FrameNotice& notice) {
-  if (merger_.count_prefix_layers(notice.frame_id) >= notice.layer_count) return;
+  if (count_prefix_layers_(notice) >= notice.layer_count) return;
   if (notices_.size() == max_notice_count) notices_.erase(notices_.begin());
   // A frame that is less than a round trip late is likely to arrive before the answer.
   notices_.push_back({connection, notice, now, now + std::max(fetch_delay, round_trip_time)});
@@ -42,15 +40,15 @@ TimePoint FrameFetcher::get_next_timeout() const {
 
 bool FrameFetcher::check_notice(TimePoint now, PendingNotice& pending) {
   const FrameNotice& notice = pending.notice;
-  const std::optional<int> layer_count = merger_.count_prefix_layers(notice.frame_id);
+  const std::optional<int> layer_count = count_prefix_layers_(notice);
   if (layer_count >= notice.layer_count || now - pending.arrival_time > max_frame_age) return true;
   pending.check_time = layer_count ? std::min(active_packet_time_ + fetch_delay,
                                               pending.arrival_time + max_transfer_duration)
                                    : no_timeout;
   if (now < pending.check_time) return false;
-  send_control_message(
-      transport_, pending.connection,
-      FrameRequest{notice.frame_id, static_cast<std::uint8_t>(*layer_count), notice.layer_count});
+  send_control_message(transport_, pending.connection,
+                       FrameRequest{notice.frame_id, static_cast<std::uint8_t>(*layer_count),
+                                    notice.layer_count, notice.tile_id});
   return true;
 }
 

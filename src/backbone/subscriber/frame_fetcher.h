@@ -1,12 +1,12 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "delivery/wire/frame_messages.h"
 
 namespace voxcast {
-
-class MediaMerger;
 
 // Requests a frame's missing layers from a parent that has announced them, if the active path does
 // not deliver them soon afterwards. A stall, a loss or an omission on that path then delays a frame
@@ -16,8 +16,11 @@ class FrameFetcher {
   // Exceeds the usual difference between two paths, and the interval between a frame's blocks.
   static constexpr Duration fetch_delay = 4ms;
 
-  FrameFetcher(Transport& transport, const MediaMerger& merger)
-      : transport_(transport), merger_(merger) {}
+  // As MediaMerger::count_prefix_layers().
+  using LayerCounter = std::function<std::optional<int>(const FrameNotice& notice)>;
+
+  FrameFetcher(Transport& transport, LayerCounter count_prefix_layers)
+      : transport_(transport), count_prefix_layers_(std::move(count_prefix_layers)) {}
 
   // round_trip_time is that of connection.
   void handle_notice(TimePoint now, ConnectionId connection, Duration round_trip_time,
@@ -42,7 +45,7 @@ class FrameFetcher {
   bool check_notice(TimePoint now, PendingNotice& pending);
 
   Transport& transport_;
-  const MediaMerger& merger_;
+  LayerCounter count_prefix_layers_;
   std::vector<PendingNotice> notices_;  // In order of arrival.
   TimePoint active_packet_time_ = TimePoint::min();
 };

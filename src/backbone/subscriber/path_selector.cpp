@@ -36,9 +36,12 @@ enum class Detail : std::uint8_t { Low, Partial, Complete };
 
 Detail grade_detail(const DetailCounts& counts, int frame_count) {
   constexpr int min_partial_layer_count = 3;  // Up to the first color track.
+  // The base stream of a stage with tiles is complete with one layer.
+  const bool is_complete = is_comparable(counts.complete_frame_count, frame_count);
+  if (is_complete && frame_count > 0 && counts.layer_count == counts.complete_frame_count)
+    return Detail::Complete;
   if (counts.layer_count < min_partial_layer_count * std::max(frame_count, 1)) return Detail::Low;
-  return is_comparable(counts.complete_frame_count, frame_count) ? Detail::Complete
-                                                                 : Detail::Partial;
+  return is_complete ? Detail::Complete : Detail::Partial;
 }
 
 // Orders timely links by the grade of their counts, and then by preference.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "delivery/wire/frame_messages.h"
+
 namespace voxcast {
 namespace {
 
@@ -56,7 +58,8 @@ void UpstreamLink::maintain_subscription(TimePoint now, SubscribeRequest request
                            request.is_probe != request_.is_probe ||
                            request.stage_state != request_.stage_state ||
                            request.is_only_source != request_.is_only_source ||
-                           request.layer_limit != request_.layer_limit;
+                           request.layer_limit != request_.layer_limit ||
+                           request.tile_layer_limits != request_.tile_layer_limits;
   request.sequence_number = request_.sequence_number;
   request.fallback_priority = candidate_.fallback_priority;
   request_ = std::move(request);
@@ -162,8 +165,16 @@ bool UpstreamLink::handle_status(TimePoint now, const PublisherStatus& status) {
 }
 
 const ReceivedMedia& UpstreamLink::handle_media(TimePoint now, ByteSpan message) {
-  media_time_ = now;
-  return receiver_->handle_message(now, message);
+  const TileId tile_id = read_media_channel(message);
+  if (tile_id == 0 || tile_id >= max_tile_count) {
+    media_time_ = now;
+    return receiver_->handle_message(now, message);
+  }
+  MediaReceiver& receiver =
+      tile_receivers_.try_emplace(tile_id, transport_, connection_, tile_id).first->second;
+  const ReceivedMedia& media = receiver.handle_message(now, message);
+  tile_timeout_ = std::min(tile_timeout_, receiver.get_next_timeout());
+  return media;
 }
 
 void UpstreamLink::record_fresh_frame(TimePoint now, Duration frame_interval) {
@@ -178,7 +189,13 @@ void UpstreamLink::postpone_probes(TimePoint now, Duration frame_interval) {
 }
 
 void UpstreamLink::handle_timeout(TimePoint now) {
-  if (now >= get_next_timeout()) receiver_->handle_timeout(now);
+  if (now < get_next_timeout()) return;
+  receiver_->handle_timeout(now);
+  tile_timeout_ = no_timeout;
+  for (auto& [tile_id, receiver] : tile_receivers_) {
+    receiver.handle_timeout(now);
+    tile_timeout_ = std::min(tile_timeout_, receiver.get_next_timeout());
+  }
 }
 
 void UpstreamLink::maintain_connection(TimePoint now) {
@@ -200,6 +217,7 @@ TimePoint UpstreamLink::get_receive_deadline() const {
 void UpstreamLink::reset_connection() {
   transport_.close_connection(std::exchange(connection_, 0));
   receiver_.reset();
+  tile_receivers_.clear();
   status_.reset();
   capture_clock_ = {};
   first_unanswered_request_.reset();

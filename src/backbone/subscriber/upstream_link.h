@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "cluster/topology.h"
@@ -60,7 +61,7 @@ class UpstreamLink {
   void record_notice(TimePoint now) { notice_time_ = now; }
   void handle_timeout(TimePoint now);
   TimePoint get_next_timeout() const {
-    return receiver_ ? receiver_->get_next_timeout() : no_timeout;
+    return receiver_ ? std::min(receiver_->get_next_timeout(), tile_timeout_) : no_timeout;
   }
 
   const UpstreamCandidate& get_candidate() const { return candidate_; }
@@ -118,6 +119,8 @@ class UpstreamLink {
   UpstreamCandidate candidate_;
   ConnectionId connection_ = 0;
   std::optional<MediaReceiver> receiver_;  // Present while connected.
+  std::map<TileId, MediaReceiver> tile_receivers_;
+  TimePoint tile_timeout_ = no_timeout;  // At or before that of each of tile_receivers_.
   unsigned connect_attempt_count_ = 0;
   TimePoint open_time_;
   TimePoint reconnect_time_;  // Applies while not connected.

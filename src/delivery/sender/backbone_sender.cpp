@@ -47,8 +47,9 @@ void BackboneSender::handle_request(TimePoint now, const FrameRequest& request) 
     if (frame.frame_id != request.frame_id) continue;
     const int layer_end =
         std::min<int>({request.layer_end, offered_layer_count_, frame.prefix_layer_count});
-    for (int index = std::max<int>(request.layer_begin, 1); index < layer_end; ++index)
-      add_layer(now, {frame_index, index});
+    // A subscription includes the base layer, but not layer 0 of a tile.
+    const int layer_begin = std::max<int>(request.layer_begin, frame.tile_id == 0 ? 1 : 0);
+    for (int index = layer_begin; index < layer_end; ++index) add_layer(now, {frame_index, index});
     if (open_block_) queue_open_block(now);
     return;
   }
@@ -62,8 +63,9 @@ void BackboneSender::announce_frame(TimePoint now, std::uint64_t frame_index) {
       std::exchange(announced_frame_index_, frame_index) == frame_index) {
     return;
   }
-  send_control_message(transport_, connection_,
-                       FrameNotice{frame.frame_id, static_cast<std::uint8_t>(layer_count)});
+  send_control_message(
+      transport_, connection_,
+      FrameNotice{frame.frame_id, static_cast<std::uint8_t>(layer_count), frame.tile_id});
 }
 
 void BackboneSender::reset_frames(int /*resumed_layer_count*/) {

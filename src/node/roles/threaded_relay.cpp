@@ -12,12 +12,14 @@ namespace {
 // of a frame wait for a later update.
 Duration get_max_post_delay(const ShardUpdate& update) {
   constexpr Duration max_inner_layer_delay = 8ms;
+  constexpr Duration max_tile_delay = 1ms;  // Lets the tiles that finish together share a wakeup.
   if (std::holds_alternative<ShardAudio>(update)) return audio_packet_duration;
   const auto* shard_layer = std::get_if<ShardLayer>(&update);
   if (shard_layer == nullptr) return 0us;
   const EncodedLayer& layer = *shard_layer->layer;
-  const bool is_inner = layer.layer_index > 0 && layer.layer_index + 1 < layer.layer_count;
-  return is_inner ? max_inner_layer_delay : 0us;
+  const bool is_last = layer.layer_index + 1 == layer.layer_count;
+  if (layer.tile_id != 0) return is_last ? max_tile_delay : max_inner_layer_delay;
+  return layer.layer_index == 0 || is_last ? 0us : max_inner_layer_delay;
 }
 
 }  // namespace
