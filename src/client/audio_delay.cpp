@@ -32,6 +32,10 @@ Duration AudioDelay::get_min_picture_delay() const {
   return output_delay_ ? compute_target_delay() - sound_lag : 0us;
 }
 
+Duration AudioDelay::get_max_arrival_age(std::optional<Duration> picture_delay) const {
+  return get_delay(picture_delay).value_or(0us) - audio_lookahead - output_delay_.value_or(0us);
+}
+
 Duration AudioDelay::compute_required_delay(double quantile) const {
   return arrival_ages_.get_quantile(quantile) + audio_lookahead + output_delay_.value_or(0us);
 }

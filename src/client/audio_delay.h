@@ -27,6 +27,8 @@ class AudioDelay {
     if (picture_delay) *picture_delay += sound_lag;
     return std::max(picture_delay, own_delay_);
   }
+  // Returns the age at which a missing packet is concealed.
+  Duration get_max_arrival_age(std::optional<Duration> picture_delay) const;
 
  private:
   Duration compute_required_delay(double quantile) const;

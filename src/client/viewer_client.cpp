@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/refusal_text.h"
+#include "protocol/audio_messages.h"
 #include "protocol/version_check.h"
 
 namespace voxcast {
@@ -51,6 +52,7 @@ void ViewerClient::switch_stage(TimePoint now, const StageName& stage) {
   if (stage == get_stage()) return;
   playout_.clear_frames();
   audio_packets_.clear();
+  audio_fetcher_ = {};
   clock_.handle_stage_switch();
   last_playout_time_.reset();
   reconciler_.switch_stage(now, stage);
@@ -198,9 +200,7 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
 
   const ClusterTime latest_capture_time =
       clock_.get_cluster_time(now) + clock_.get_error_bound(now);
-  for (const AudioPacket& packet : media.audio_packets) {
-    if (packet.capture_time <= latest_capture_time) add_audio_packet(now, packet);
-  }
+  for (const AudioPacket& packet : media.audio_packets) add_audio_packet(now, packet, false);
   bool has_new_frame = false;
   for (const ReceivedLayer& layer : media.layers) {
     if (layer.frame_id.capture_time > latest_capture_time) continue;
@@ -225,12 +225,35 @@ void ViewerClient::record_arrival_age(TimePoint now, Duration age) {
   (clock_.is_too_old(now, age) ? late_arrival_time_ : timely_arrival_time_) = now;
 }
 
-void ViewerClient::add_audio_packet(TimePoint now, const AudioPacket& packet) {
+void ViewerClient::add_audio_packet(TimePoint now, const AudioPacket& packet, bool is_fetched) {
+  const ClusterTime cluster_now = clock_.get_cluster_time(now);
+  if (packet.capture_time > cluster_now + clock_.get_error_bound(now)) return;
   if (audio_packets_.size() == max_queued_audio_packet_count) audio_packets_.pop_front();
   audio_packets_.push_back(packet);
-  audio_delay_.add_packet(clock_.get_cluster_time(now) - packet.capture_time,
-                          playout_.get_playout_delay());
-  playout_.set_min_playout_delay(audio_delay_.get_min_picture_delay());
+  if (!is_fetched) {
+    audio_delay_.add_packet(cluster_now - packet.capture_time, playout_.get_playout_delay());
+    playout_.set_min_playout_delay(audio_delay_.get_min_picture_delay());
+  }
+  audio_fetcher_.add_packet(cluster_now, packet.capture_time, is_fetched, get_audio_timing());
+}
+
+AudioFetcher::Timing ViewerClient::get_audio_timing() const {
+  return {audio_delay_.get_max_arrival_age(playout_.get_playout_delay()),
+          statistics_.round_trip_time};
+}
+
+void ViewerClient::request_missing_audio(TimePoint now) {
+  if (!clock_.has_estimate()) return;
+  const std::optional<ClusterTime> capture_time =
+      audio_fetcher_.poll_request(clock_.get_cluster_time(now), get_audio_timing());
+  const SessionPool& pool = reconciler_.get_pool();
+  if (!capture_time || pool.link.is_congested()) return;
+  // The primary and a trial repair their own audio.
+  const RelaySession* standby = pool.find_best_session([](const RelaySession& session) {
+    return session.get_state() == SessionState::Standby && session.is_confirmed() &&
+           session.get_status().is_media_allowed && !session.get_status().load.is_base_only();
+  });
+  if (standby) send_control_message(transport_, standby->get_id(), AudioRequest{*capture_time});
 }
 
 void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, ByteSpan message) {
@@ -243,6 +266,9 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
     stage_forwarder_.request_proof(now, session);
   } else if (const auto proof = parse_message<StageProof>(message)) {
     stage_forwarder_.forward_proof(session, *proof);
+  } else if (const auto audio = parse_message<AudioResponse>(message)) {
+    if (!session.is_confirmed() || audio->request_id != session.get_request_id()) return;
+    for (const AudioPacket& packet : audio->packets) add_audio_packet(now, packet, true);
   } else if (const auto denial = parse_message<AccessDenial>(message)) {
     reconciler_.handle_denial(now, session, *denial);
   } else if (const auto response = parse_join_response(message)) {
@@ -289,6 +315,7 @@ void ViewerClient::handle_timeout(TimePoint now) {
   last_timeout_time_ = now;
   if (now >= reconciler_.get_next_timeout()) update_sessions(now);
   stage_forwarder_.handle_timeout(now);
+  request_missing_audio(now);
   visit_receivers([&](MediaReceiver& receiver) { receiver.handle_timeout(now); });
 }
 
@@ -297,6 +324,8 @@ TimePoint ViewerClient::get_next_timeout() const {
   visit_receivers([&](const MediaReceiver& receiver) {
     timeout = std::min(timeout, receiver.get_next_timeout());
   });
+  if (const ClusterTime time = audio_fetcher_.get_request_time(); time != ClusterTime::max())
+    timeout = std::min(timeout, std::max(clock_.get_local_time(time), last_timeout_time_ + 1ms));
   // A job that is already due waits for poll_decode_job(), not for another timeout.
   const TimePoint decode_time = playout_.get_next_decode_time();
   return decode_time > last_timeout_time_ ? std::min(timeout, decode_time) : timeout;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/audio_delay.h"
+#include "client/audio_fetcher.h"
 #include "client/display_gate.h"
 #include "client/playback_timer.h"
 #include "client/session/session_reconciler.h"
@@ -93,7 +94,9 @@ class ViewerClient : public ConnectionHandler {
 
  private:
   void handle_media(TimePoint now, RelaySession& session, ByteSpan message);
-  void add_audio_packet(TimePoint now, const AudioPacket& packet);
+  void add_audio_packet(TimePoint now, const AudioPacket& packet, bool is_fetched);
+  AudioFetcher::Timing get_audio_timing() const;
+  void request_missing_audio(TimePoint now);
   void handle_control_message(TimePoint now, RelaySession& session, ByteSpan message);
   void add_clock_sample(TimePoint now, const RelaySession& session, const ClockSample& sample);
   void handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong);
@@ -120,6 +123,7 @@ class ViewerClient : public ConnectionHandler {
   StageStateForwarder stage_forwarder_{transport_, reconciler_.get_pool()};
   RingBuffer<AudioPacket> audio_packets_;
   AudioDelay audio_delay_;
+  AudioFetcher audio_fetcher_;
   std::uint32_t bandwidth_limit_kbps_ = 0;
   std::optional<HeadPose> head_pose_;
 

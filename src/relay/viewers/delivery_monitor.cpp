@@ -24,6 +24,13 @@ void DeliveryMonitor::add_frame(TimePoint now, StageId stage_id, Duration age) {
   Stage& stage = stages_[stage_id];
   if (now >= std::exchange(stage.expiry_time, now + max_frame_gap)) stage.ages = {};
   stage.ages.add_sample(age);
+  if (now >= stage.audio_expiry_time && stage.audio_ages.size() > 0) stage.audio_ages = {};
+}
+
+void DeliveryMonitor::add_audio(TimePoint now, StageId stage_id, Duration age) {
+  Stage& stage = stages_[stage_id];
+  stage.audio_expiry_time = now + max_frame_gap;
+  stage.audio_ages.add_sample(age);
 }
 
 void DeliveryMonitor::measure_loss(TimePoint now, const SessionMap& sessions) {
@@ -56,7 +63,14 @@ Duration DeliveryMonitor::get_frame_jitter(StageId stage_id) const {
   const auto stage = stages_.find(stage_id);
   // Among the first frames are those that a parent had stored.
   if (stage == stages_.end() || stage->second.ages.size() < window_frame_count / 2) return 0us;
-  return stage->second.ages.get_quantile(age_quantile) - stage->second.ages.get_quantile(0.5);
+  const auto compute_jitter = [](const auto& ages) {
+    return ages.get_quantile(age_quantile) - ages.get_quantile(0.5);
+  };
+  const Duration jitter = compute_jitter(stage->second.ages);
+  // A stall delays audio too, whereas a slow encode delays only frames, and those of every relay.
+  const auto& audio_ages = stage->second.audio_ages;
+  return audio_ages.size() < window_frame_count / 2 ? jitter
+                                                    : std::min(jitter, compute_jitter(audio_ages));
 }
 
 Duration DeliveryMonitor::get_delivery_age(TimePoint now, StageId stage_id) const {

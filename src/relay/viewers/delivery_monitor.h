@@ -13,6 +13,8 @@ class DeliveryMonitor {
  public:
   // age is that of a base layer when this thread gets it.
   void add_frame(TimePoint now, StageId stage_id, Duration age);
+  // The same for an audio packet.
+  void add_audio(TimePoint now, StageId stage_id, Duration age);
   void remove_stage(StageId stage_id) { stages_.erase(stage_id); }
   // Call at least once a second. Reads each session's sender_status.
   void measure_loss(TimePoint now, const SessionMap& sessions);
@@ -26,6 +28,9 @@ class DeliveryMonitor {
   struct Stage {
     SampleWindow<Duration, window_frame_count> ages;
     TimePoint expiry_time = TimePoint::min();
+    // About the same time as ages covers, with two sources.
+    SampleWindow<Duration, 3 * window_frame_count> audio_ages;
+    TimePoint audio_expiry_time = TimePoint::min();
   };
   struct PacketCounts {
     std::uint64_t reported_count = 0;

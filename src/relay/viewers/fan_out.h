@@ -23,6 +23,9 @@ class FanOut {
   void set_clock_error(StageId stage_id, Duration error) {
     stages_[stage_id].store.set_clock_error(error);
   }
+  const RingBuffer<StoredAudio>& get_audio(StageId stage_id) {
+    return stages_[stage_id].store.get_audio();
+  }
   // Returns nothing if the stage has no base layer younger than max_frame_age.
   std::optional<ClusterTime> get_newest_capture_time(TimePoint now, StageId stage_id) const;
   // Returns the capture time of the newest frame that any stage has had.

@@ -21,6 +21,8 @@ struct MessageRateLimit {
 constexpr MessageRateLimit feedback_limit{.interval = 1ms, .burst_count = 500};
 constexpr MessageRateLimit control_limit{.interval = 10ms, .burst_count = 100};
 constexpr MessageRateLimit base_only_pong_limit{.interval = 400ms, .burst_count = 1};
+// A burst covers a failover of about a second, and the rate a sixth of the audio.
+constexpr MessageRateLimit audio_request_limit{.interval = 500ms, .burst_count = 16};
 // A backfill is at most 400 ms of base layers and audio, and the detail of one frame.
 constexpr MessageRateLimit backfill_limit{.interval = 1s, .burst_count = 5};
 
@@ -45,6 +47,10 @@ bool ViewerSession::admit_pong(TimePoint now) {
   return consume_allowance(now, base_only_pong_limit, pong_limit_time);
 }
 
+bool ViewerSession::admit_audio_request(TimePoint now) {
+  return consume_allowance(now, audio_request_limit, audio_limit_time);
+}
+
 void ViewerSession::limit_backfill(TimePoint now, ClusterTime cluster_now) {
   earliest_capture_time = consume_allowance(now, backfill_limit, backfill_limit_time)
                               ? ClusterTime::min()
@@ -56,6 +62,11 @@ bool ViewerSession::has_expired(TimePoint now) const {
                       : now - connect_time > authentication_timeout;
 }
 
+ClusterTime ViewerSession::get_first_allowed_time(const ShardStage* stage) const {
+  if (!status.is_media_allowed || is_orphaned) return ClusterTime::max();
+  return access.grant->ticket.is_crew ? ClusterTime::min() : stage->state.change_time;
+}
+
 bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining) {
   const SessionStatus previous = status;
   const bool is_crew = access.grant->ticket.is_crew;
@@ -65,12 +76,9 @@ bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining)
   status.is_source_idle = stage != nullptr && stage->source_state == SourceState::Idle;
   status.is_isolated = stage != nullptr && stage->source_state == SourceState::Isolated;
   status.is_draining = is_draining;
-  if (sender && (!status.is_media_allowed || is_orphaned)) {
-    sender->set_earliest_capture_time(ClusterTime::max());
-  } else if (sender) {
+  if (sender)
     sender->set_earliest_capture_time(
-        std::max(earliest_capture_time, is_crew ? ClusterTime::min() : stage->state.change_time));
-  }
+        std::max(earliest_capture_time, get_first_allowed_time(stage)));
   return SessionStatus::get_fields(status) != SessionStatus::get_fields(previous);
 }
 

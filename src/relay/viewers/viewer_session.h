@@ -14,10 +14,15 @@ struct ViewerSession {
   bool admit_message(TimePoint now, MessageType type);
   // Limits the pongs of a relay that lacks CPU, whose input queue holds many pings of each viewer.
   bool admit_pong(TimePoint now);
+  // Limits the answers to AudioRequests to far less than a stream.
+  bool admit_audio_request(TimePoint now);
   // Call when a stream starts, before apply_stage_state(). Each start sends stored media again, so
   // one that exceeds the rate limit gets only what is captured from cluster_now on.
   void limit_backfill(TimePoint now, ClusterTime cluster_now);
   bool has_expired(TimePoint now) const;
+  // Returns the earliest capture time that the stage's state lets this viewer receive, or
+  // ClusterTime::max() for none. Requires apply_stage_state() for the current state.
+  ClusterTime get_first_allowed_time(const ShardStage* stage) const;
   // Gates the sender by the stage's state, and returns true if that changed status. stage is
   // nullptr once the stage has been removed.
   bool apply_stage_state(const ShardStage* stage, bool is_draining);
@@ -35,6 +40,7 @@ struct ViewerSession {
   TimePoint feedback_limit_time = TimePoint::min();
   TimePoint control_limit_time = TimePoint::min();
   TimePoint pong_limit_time = TimePoint::min();
+  TimePoint audio_limit_time = TimePoint::min();
   TimePoint backfill_limit_time = TimePoint::min();
   ClusterTime earliest_capture_time = ClusterTime::min();  // Set by limit_backfill().
   MediaSender* sender = nullptr;                           // Owned by the FanOut.

@@ -2,7 +2,9 @@
 
 #include <utility>
 
+#include "protocol/audio_messages.h"
 #include "protocol/version_check.h"
+#include "relay/viewers/audio_response.h"
 #include "relay/viewers/orphaned_sessions.h"
 
 namespace voxcast {
@@ -59,7 +61,9 @@ void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
     }
     full_layer_count_ = layer->layer->full_layer_count;
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
-    fan_out_.add_audio(now, configuration_.clock->get_cluster_time(now), *audio);
+    const ClusterTime cluster_now = configuration_.clock->get_cluster_time(now);
+    fan_out_.add_audio(now, cluster_now, *audio);
+    delivery_monitor_.add_audio(now, audio->stage_id, cluster_now - audio->packet.capture_time);
   } else if (const auto* evictions = std::get_if<ShardEvictions>(&update)) {
     evict_sessions(now, evictions->evictions);
   } else {
@@ -151,6 +155,8 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     send_control_message(
         transport_, session.connection,
         ClockPong{make_clock_sample(now, session, ping->send_time), make_status(now, session)});
+  } else if (const auto audio_request = parse_message<AudioRequest>(message)) {
+    send_audio(now, session, audio_request->first_capture_time);
   } else if (const auto page = parse_message<DirectoryRequest>(message)) {
     send_directory(session, directory_.make_relay_page(page->first_relay_index));
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
@@ -303,6 +309,19 @@ SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) co
 
 void ViewerShard::send_status(TimePoint now, ViewerSession& session) {
   send_control_message(transport_, session.connection, make_status(now, session));
+}
+
+void ViewerShard::send_audio(TimePoint now, ViewerSession& session,
+                             ClusterTime first_capture_time) {
+  const ShardStage* stage = find_stage_configuration(session.stage_id);
+  if (stage == nullptr || !session.accepted_request_id || overload_.get_load().is_base_only())
+    return;
+  const AudioResponse response{
+      *session.accepted_request_id,
+      select_audio_packets(fan_out_.get_audio(stage->id),
+                           std::max(first_capture_time, session.get_first_allowed_time(stage)))};
+  if (!response.packets.empty() && session.admit_audio_request(now))
+    send_control_message(transport_, session.connection, response);
 }
 
 void ViewerShard::send_directory(const ViewerSession& session, const RelayList& relays) {

@@ -54,6 +54,7 @@ class ViewerShard : public ConnectionHandler {
                                 TimePoint request_send_time) const;
   SessionStatus make_status(TimePoint now, ViewerSession& session) const;
   void send_status(TimePoint now, ViewerSession& session);
+  void send_audio(TimePoint now, ViewerSession& session, ClusterTime first_capture_time);
   void send_directory(const ViewerSession& session, const RelayList& relays);
 
   // These five are in viewer_shard_access.cpp.
