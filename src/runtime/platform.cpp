@@ -60,4 +60,13 @@ std::chrono::seconds exchange_name_server_timeout(std::chrono::seconds timeout) 
   return timeout;
 }
 
+void accept_truncated_dns_answers([[maybe_unused]] bool is_accepted) {
+#ifdef __GLIBC__
+  if ((_res.options & RES_INIT) == 0 && res_init() != 0) return;
+  constexpr unsigned long flags = RES_IGNTC | RES_USE_EDNS0;
+  static const unsigned long configured_flags = _res.options & flags;
+  _res.options = (_res.options & ~flags) | (is_accepted ? flags : configured_flags);
+#endif
+}
+
 }  // namespace voxcast

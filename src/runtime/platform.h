@@ -29,4 +29,8 @@ bool start_detached_thread(std::function<void()> job);
 // Only glibc has that setting; elsewhere, this returns timeout.
 std::chrono::seconds exchange_name_server_timeout(std::chrono::seconds timeout);
 
+// Sets whether this thread's lookups use a DNS answer that UDP has truncated, instead of asking
+// again over TCP. They then also accept larger answers (EDNS). Only glibc has that setting.
+void accept_truncated_dns_answers(bool is_accepted);
+
 }  // namespace voxcast

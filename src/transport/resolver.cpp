@@ -1,10 +1,12 @@
 #include "transport/resolver.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <future>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <utility>
 
 #include <boost/asio/io_context.hpp>
@@ -53,6 +55,34 @@ ResolvedAddresses query_with_fast_failover(const std::string& host) {
   return addresses;
 }
 
+// glibc discards a truncated answer if the name server refuses or ignores the retry over TCP.
+ResolvedAddresses query_over_udp(const std::string& host) {
+  accept_truncated_dns_answers(true);
+  ResolvedAddresses addresses = query_with_fast_failover(host);
+  accept_truncated_dns_answers(false);
+  return addresses;
+}
+
+ResolvedAddresses query_with_udp_fallback(const std::string& host) {
+  const TimePoint start_time = get_monotonic_time();
+  ResolvedAddresses addresses = query_system_resolver(host);
+  // After a slow failure, the backup lookup has already asked.
+  if (addresses || get_monotonic_time() - start_time > 1s) return addresses;
+  ResolvedAddresses truncated_addresses = query_over_udp(host);
+  return truncated_addresses ? truncated_addresses : addresses;
+}
+
+void interleave_families(std::vector<SocketAddress>& addresses, bool starts_with_ipv4) {
+  std::array<std::vector<SocketAddress>, 2> families;
+  for (const SocketAddress& address : std::exchange(addresses, {}))
+    families[address.is_ipv4() == starts_with_ipv4 ? 0 : 1].push_back(address);
+  for (std::size_t index = 0; index < std::max(families[0].size(), families[1].size()); ++index) {
+    for (const std::vector<SocketAddress>& family : families) {
+      if (index < family.size()) addresses.push_back(family[index]);
+    }
+  }
+}
+
 class CachingResolver final : public Resolver {
  public:
   CachingResolver(EventLoop& loop, LookupFunction look_up_host)
@@ -82,6 +112,8 @@ class CachingResolver final : public Resolver {
     }
     if (!host.addresses.empty()) schedule_stale_answer(address.host, host.stale_answer_time - now);
   }
+
+  void report_timeout(const SocketAddress& address) override { prefers_ipv4_ = !address.is_ipv4(); }
 
   HostAddresses get_addresses() const override {
     HostAddresses addresses;
@@ -171,6 +203,7 @@ class CachingResolver final : public Resolver {
   void post_answer(Request request, ResolvedAddresses answer) {
     if (answer) {
       for (SocketAddress& address : *answer) address.port = request.port;
+      interleave_families(*answer, prefers_ipv4_.value_or(answer->front().is_ipv4()));
     }
     loop_.post([callback = std::move(request.callback), answer = std::move(answer)](TimePoint) {
       callback(answer);
@@ -181,6 +214,7 @@ class CachingResolver final : public Resolver {
   LookupFunction look_up_host_;
   std::shared_ptr<Lifetime> lifetime_ = std::make_shared<Lifetime>();
   std::map<std::string, Host> hosts_;
+  std::optional<bool> prefers_ipv4_;  // Until a timeout, the system's order decides.
 };
 
 class LoopResolver : public asio::execution_context::service {
@@ -237,7 +271,11 @@ ResolvedAddresses run_hedged_lookup(const std::string& host,
 
 ResolvedAddresses resolve_host(const std::string& host) {
   if (to_socket_address(Address{host, 0})) return query_system_resolver(host);
-  return run_hedged_lookup(host, query_system_resolver, query_with_fast_failover);
+  return run_hedged_lookup(host, query_with_udp_fallback, [](const std::string& name) {
+    // An old name server may reject EDNS.
+    const ResolvedAddresses addresses = query_over_udp(name);
+    return addresses ? addresses : query_with_fast_failover(name);
+  });
 }
 
 Result<SocketAddress> resolve_local_address(const Address& address) {

@@ -37,8 +37,11 @@ class Resolver {
   // Discards the pending callbacks. Call it outside them.
   virtual ~Resolver() = default;
 
-  // Calls callback on the loop, after returning.
+  // Calls callback on the loop, after returning. The answer alternates between the address families
+  // (RFC 8305), so that a client on a network with a broken one tries the other second.
   virtual void resolve_address(TimePoint now, const Address& address, Callback callback) = 0;
+  // Makes later answers start with the other address family than that of address.
+  virtual void report_timeout(const SocketAddress& address) = 0;
 
   // Returns the last good addresses of each host.
   virtual HostAddresses get_addresses() const = 0;
@@ -58,7 +61,7 @@ ResolvedAddresses run_hedged_lookup(const std::string& host,
                                     const Resolver::LookupFunction& backup_lookup);
 
 // Asks the operating system, and blocks. It waits for a slow name server, but not for a silent one
-// if another answers.
+// if another answers. If the name server has no TCP service, a long answer is truncated.
 ResolvedAddresses resolve_host(const std::string& host);
 
 // Blocks, so it is only for start-up. Prefers IPv4.

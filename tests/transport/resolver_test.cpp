@@ -68,6 +68,24 @@ TEST_F(ResolverTest, AnswersANumericAddressAfterReturningAndWithoutALookup) {
   EXPECT_EQ(dns->lookup_count, 0);
 }
 
+TEST_F(ResolverTest, AlternatesAddressFamiliesAndStartsWithOneThatHasNotTimedOut) {
+  std::vector<SocketAddress> addresses;
+  for (const char* host : {"2001:db8::1", "2001:db8::2", "2001:db8::3", "192.0.2.1", "192.0.2.2"})
+    addresses.push_back(*to_socket_address(Address{host, 0}));
+  dns->results[0].set_value(addresses);
+  const auto resolve_hosts = [&] {
+    resolver->resolve_address(get_monotonic_time() - 1min, relay, [&](const auto& result) {
+      for (const SocketAddress& address : *result) answers.push_back(to_address(address).host);
+    });
+    return take_answers(addresses.size());
+  };
+  EXPECT_THAT(resolve_hosts(),
+              ElementsAre("2001:db8::1", "192.0.2.1", "2001:db8::2", "192.0.2.2", "2001:db8::3"));
+  resolver->report_timeout(addresses.front());
+  EXPECT_THAT(resolve_hosts(),
+              ElementsAre("192.0.2.1", "2001:db8::1", "192.0.2.2", "2001:db8::2", "2001:db8::3"));
+}
+
 TEST_F(ResolverTest, SharesOneLookupAmongConcurrentAndLaterRequests) {
   request_address({relay.host, 1});
   request_address({relay.host, 2}, -1min);

@@ -142,3 +142,32 @@ test("plays over the data channel in Firefox", async () => {
     displayServer.kill();
   }
 });
+
+test("gives each WebRTC connection one address family, and finds the one that works", async ({
+  page,
+}) => {
+  await page.route("**/webrtc", async (route) => {
+    const response = await route.fetch();
+    const description = await response.json();
+    // The relays do not listen on IPv6.
+    await route.fulfill({
+      response,
+      json: { ...description, hosts: ["::1", ...description.hosts] },
+    });
+  });
+  const viewer = await startPlayback(page, "WebRTC");
+  await expect.poll(() => sumStatistic(page, "inbound-rtp", "packetsReceived")).toBeGreaterThan(30);
+  await viewer.waitForStandby();
+  const connections = await page.evaluate(() =>
+    window.peerConnections.map(({ remoteDescription, connectionState }) => ({
+      candidates: remoteDescription?.sdp.match(/^a=candidate.*/gm) ?? [],
+      connectionState,
+    })),
+  );
+  expect(connections[0]?.connectionState).toBe("closed");
+  for (const { candidates, connectionState } of connections) {
+    if (connectionState === "connected")
+      expect(candidates).toEqual([expect.stringContaining(cluster.host)]);
+  }
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <netinet/udp.h>
 
+#include <cerrno>
 #include <cstring>
 
 namespace voxcast {
@@ -48,8 +49,15 @@ void ReceiveBatch::reset_message(std::size_t index) {
 }
 
 std::span<const DatagramRun> ReceiveBatch::receive_runs(int descriptor) {
-  const int run_count =
-      recvmmsg(descriptor, messages_.data(), max_run_count, MSG_DONTWAIT, nullptr);
+  const auto receive_messages = [&] {
+    return recvmmsg(descriptor, messages_.data(), max_run_count, MSG_DONTWAIT, nullptr);
+  };
+  int run_count = receive_messages();
+  if (run_count < 0 && errno != EAGAIN) {
+    discard_socket_errors(descriptor);
+    run_count = receive_messages();
+  }
+  if (run_count < 0 && errno != EAGAIN) discard_socket_errors(descriptor);
   if (run_count <= 0) return {};
   for (int index = 0; index < run_count; ++index) {
     const Slot& slot = slots_[index];
@@ -60,6 +68,12 @@ std::span<const DatagramRun> ReceiveBatch::receive_runs(int descriptor) {
     reset_message(index);
   }
   return std::span(runs_).first(run_count);
+}
+
+void discard_socket_errors(int descriptor) {
+  std::array<mmsghdr, 64> messages{};
+  // An error that remains fails another call, so a flood of them cannot hold the thread here.
+  recvmmsg(descriptor, messages.data(), messages.size(), MSG_ERRQUEUE | MSG_DONTWAIT, nullptr);
 }
 
 static std::array<std::uint32_t, SK_MEMINFO_VARS> read_memory_counters(int descriptor) {

@@ -37,6 +37,9 @@ class ReceiveBatch {
   std::array<DatagramRun, max_run_count> runs_;
 };
 
+// Empties the error queue of a socket with IP_RECVERR, whose entries take receive buffer space.
+// Each ICMP error also fails the socket's next call once, so call this after any failure.
+void discard_socket_errors(int descriptor);
 // Returns how many datagrams the kernel has dropped instead of queuing them on the socket. Wraps.
 std::uint32_t get_receive_drop_count(int descriptor);
 // Returns the fraction of the socket's send buffer that is in use.

@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <utility>
+
+#include "transport/datagram/receive_batch.h"
 
 namespace voxcast {
 namespace {
@@ -63,7 +66,9 @@ std::size_t send_without_gso(int descriptor, DatagramRun run) {
     MessageStorage storage;
     const msghdr message =
         make_message({run.address, run.segment_size, run.pop_datagram(), run.local_ipv4}, storage);
-    if (sendmsg(descriptor, &message, MSG_DONTWAIT) < 0) return 1 + run.count_datagrams();
+    if (sendmsg(descriptor, &message, MSG_DONTWAIT) >= 0) continue;
+    discard_socket_errors(descriptor);
+    return 1 + run.count_datagrams();
   }
   return 0;
 }
@@ -96,7 +101,7 @@ std::size_t send_datagram_runs(int descriptor, std::span<const DatagramRun> runs
   for (std::size_t index = 0; index < runs.size(); ++index) {
     messages[index] = {make_message(runs[index], storage[index]), 0};
   }
-  std::size_t index = 0;
+  std::size_t index = 0, retried_index = SIZE_MAX;
   while (index < runs.size()) {
     const int sent_count =
         sendmmsg(descriptor, &messages[index], runs.size() - index, MSG_DONTWAIT);
@@ -105,13 +110,18 @@ std::size_t send_datagram_runs(int descriptor, std::span<const DatagramRun> runs
       for (const std::size_t end = index + sent_count; index < end; ++index)
         sent_size += runs[index].bytes.size();
       if (counters) counters->sent_size += sent_size;
+      if (index < runs.size()) discard_socket_errors(descriptor);
       continue;
     }
-    if (errno == EAGAIN) break;
+    const int error = errno;
+    if (error == EAGAIN) break;
+    if (error != ENOBUFS) discard_socket_errors(descriptor);
     // GSO fails on a route without checksum offload, with IPsec, or with a smaller MTU.
-    const std::size_t error_count = errno == EIO || errno == EINVAL || errno == EMSGSIZE
-                                        ? send_without_gso(descriptor, runs[index])
-                                        : runs[index].count_datagrams();
+    const bool is_gso_error = error == EIO || error == EINVAL || error == EMSGSIZE;
+    // Any other error may be that of an earlier datagram to another peer.
+    if (!is_gso_error && error != ENOBUFS && std::exchange(retried_index, index) != index) continue;
+    const std::size_t error_count =
+        is_gso_error ? send_without_gso(descriptor, runs[index]) : runs[index].count_datagrams();
     if (counters) counters->send_error_count += error_count;
     ++index;
   }

@@ -252,6 +252,9 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(EventLoop& loop, const Socket
   set_socket_option(descriptor.get(), SOL_UDP, UDP_GRO, options.uses_gro);
   // An IPv4 packet that may be fragmented takes its identifier from a counter that all cores share.
   set_socket_option(descriptor.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  // Without these, Linux reports a drop in the device's queue as a successful send.
+  set_socket_option(descriptor.get(), IPPROTO_IP, IP_RECVERR, options.counters != nullptr);
+  set_socket_option(descriptor.get(), IPPROTO_IPV6, IPV6_RECVERR, options.counters != nullptr);
   const bool is_shard = options.shard_count > 0;
   set_socket_option(descriptor.get(), SOL_SOCKET, SO_REUSEPORT, is_shard);
   if (bind(descriptor.get(), native_address, size) != 0 ||

@@ -34,6 +34,9 @@ constexpr std::size_t response_chunk_size = 16 << 10;
 constexpr int max_anonymous_unsent_size = 64 << 10;
 // For a handler to respond, and for a node to transfer a body of max_http_body_size.
 constexpr Duration long_transfer_timeout = 5min;
+// A load balancer answers 502 if it reuses a connection that the server is closing. Those of AWS
+// keep one for 60 s, and those of Google for 600 s.
+constexpr Duration proxy_idle_timeout = 620s;
 
 constexpr int protocol_mismatch_status = static_cast<int>(http::status::upgrade_required);
 
@@ -54,6 +57,7 @@ struct ServerConnection : intrusive::list_base_hook<intrusive::link_mode<intrusi
   std::shared_ptr<const std::string> response_body;
   std::string_view unsent_body;  // The end of response_body.
   bool keeps_alive = false;
+  Duration idle_timeout = transport_idle_timeout;  // For an anonymous client's next request.
   // Urgent until its first request, or Started. With one queue for all that are not urgent, no
   // source can delay the new connections of another.
   HandshakePriority priority = HandshakePriority::Started;
@@ -72,6 +76,8 @@ http::response<http::empty_body> prepare_response(HttpResponse response,
   }
   header.result(response.status);
   header.keep_alive(connection.keeps_alive);
+  if (connection.keeps_alive && connection.is_anonymous())
+    header.set(http::field::keep_alive, "timeout=" + std::to_string(connection.idle_timeout / 1s));
   if (header.result() == http::status::no_content || header.result() == http::status::not_modified)
     return header;
   connection.response_body = response.shared_body
@@ -209,7 +215,8 @@ class BeastHttpServer final : public HttpServer, public StateMachine, public Idl
 
   void read_request(const SharedConnection& connection) {
     const bool is_anonymous = connection->is_anonymous();
-    connection->stream->set_deadline(is_anonymous ? transport_idle_timeout : long_transfer_timeout);
+    connection->stream->set_deadline(is_anonymous ? connection->idle_timeout
+                                                  : long_transfer_timeout);
     connection->parser.emplace().body_limit(is_anonymous ? max_viewer_message_size
                                                          : max_http_body_size);
     connection->parser->header_limit(max_request_header_size);
@@ -250,6 +257,8 @@ class BeastHttpServer final : public HttpServer, public StateMachine, public Idl
                                         {TransportKind::WebSocket, false, connection->peer.role,
                                          connection->peer.name, to_address(connection->address)});
     }
+    if (message.count("x-forwarded-for") + message.count("forwarded") + message.count("via") > 0)
+      connection->idle_timeout = proxy_idle_timeout;
     connection->stream->set_deadline(long_transfer_timeout);
     router_.route_request(get_monotonic_time(),
                           {.method = message.method_string(),

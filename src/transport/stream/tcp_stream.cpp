@@ -210,6 +210,7 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     if (failure_ || candidates_.empty()) return finish_handshake(error, callback);
     const SocketAddress destination = candidates_.front();
     candidates_.erase(candidates_.begin());
+    handshake_destination_ = destination;
     socket_.close(error);
     socket_.open(to_tcp_endpoint(destination).protocol(), error);
     if (!error) disable_inheritance(socket_.native_handle());
@@ -234,6 +235,7 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
       // The attempt may have ended after this handler was queued.
       if (error || self->attempt_timer_.expiry() > std::chrono::steady_clock::now()) return;
       self->candidates_.push_back(destination);
+      get_resolver(self->loop_).report_timeout(destination);
       self->socket_.cancel(error);
     });
   }
@@ -253,6 +255,9 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   }
 
   void finish_handshake(const error_code& error, const PeerCallback& callback) {
+    // A path that drops only large packets completes the TCP handshake, but not that of TLS.
+    if (failure_ && handshake_destination_ && !candidates_.empty())
+      get_resolver(loop_).report_timeout(*handshake_destination_);
     if (!is_closed_) callback(get_handshake_result(error));
   }
 
@@ -291,6 +296,7 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
   std::optional<SocketAddress> source_address_;
   std::optional<Role> expected_role_;
   std::vector<SocketAddress> candidates_;
+  std::optional<SocketAddress> handshake_destination_;  // Of a client.
   std::size_t short_attempt_count_ = 0;
   asio::steady_timer attempt_timer_{loop_.get_io_context()};
 

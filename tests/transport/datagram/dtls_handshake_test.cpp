@@ -201,6 +201,35 @@ TEST_F(DtlsHandshakeTest, UsesTheResolvedAddressThatAnswers) {
   EXPECT_EQ(viewer.peers.at(connection).address.host, "relay.example");
 }
 
+// Each delay is that of one direction of IPv6; an hour stands for a broken one.
+TEST(DualStackHandshakeTest, ConnectsAtAnyDelaysOfTheSecondFamily) {
+  constexpr std::array<Duration, 6> delays = {2ms, 9ms, 10ms, 12ms, 25ms, 1h};
+  for (const Duration uplink_delay : delays) {
+    for (const Duration downlink_delay : delays) {
+      VirtualUdpNetwork network;
+      auto &viewer = network.viewer, &relay = network.relay;
+      relay.second_address = network.make_address("2001:db8::1");
+      viewer.second_address = network.make_address("2001:db8:1::2");
+      network.get_delay = [&](const VirtualUdpNetwork::Datagram& datagram) {
+        if (datagram.source.is_ipv4()) return network.one_way_delay;
+        return datagram.source == viewer.second_address ? uplink_delay : downlink_delay;
+      };
+      const ConnectionId connection = viewer.endpoint->open_connection(
+          network.now, {"relay.example", 1000}, TransportKind::Datagram, Role::Relay);
+      viewer.endpoint->set_resolved_addresses(network.now, connection,
+                                              std::vector{*relay.second_address, relay.address});
+      network.run_for(200ms);
+      viewer.send_text("join");
+      relay.send_text("frame");
+      network.run_for(50ms);
+      SCOPED_TRACE(testing::Message()
+                   << uplink_delay / 1ms << " ms up, " << downlink_delay / 1ms << " ms down");
+      EXPECT_THAT(relay.messages, testing::ElementsAre("join"));
+      EXPECT_THAT(viewer.messages, testing::ElementsAre("frame"));
+    }
+  }
+}
+
 TEST_F(DtlsHandshakeTest, ClientRefusesAServerFromAnotherCa) {
   const Host& impostor = add_host("192.0.2.3", TestCluster().create_credentials(Role::Relay),
                                   {.accepts_connections = true});

@@ -55,6 +55,24 @@ TEST_P(UdpSocketTest, CountsSendErrorsAndReceiveOverflows) {
   EXPECT_EQ(counters->send_error_count, 3U);
 }
 
+TEST_P(UdpSocketTest, IcmpErrorsForOnePeerCostOtherPeersNoDatagram) {
+  const SocketAddress closed_address = open_socket()->get_local_address();
+  const auto counters = std::make_shared<UdpCounters>();
+  int received_count = 0;
+  const auto socket = *UdpSocket::open(
+      loop, *to_socket_address(Address{"127.0.0.1", 0}),
+      [&](TimePoint, const SocketAddress&, ByteSpan) { ++received_count; },
+      {.kernel_buffer_size = 64 << 10, .uses_gro = GetParam(), .counters = counters});
+  for (int round = 1; round <= 200; ++round) {
+    for (int index = 0; index < 10; ++index) {
+      socket->send_datagram(socket->get_local_address(), Bytes(1000));
+      socket->send_datagram(closed_address, Bytes(1000));
+    }
+    ASSERT_TRUE(loop.run_until([&] { return received_count == 10 * round; }, 20s));
+  }
+  EXPECT_EQ(counters->send_error_count, 0U);
+}
+
 TEST_P(UdpSocketTest, PollingLosesNoDatagramAndEndsWhenIdle) {
   std::size_t received_count = 0;
   const auto receiver =

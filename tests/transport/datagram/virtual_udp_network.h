@@ -25,7 +25,10 @@ class VirtualUdpNetwork {
     explicit Host(VirtualUdpNetwork& network) : network(network) {}
 
     void send_datagram(const SocketAddress& destination, ByteSpan bytes) override {
-      network.sent.push_back({address, destination, {bytes.begin(), bytes.end()}});
+      const bool uses_second_address = second_address && destination.is_ipv4() != address.is_ipv4();
+      network.sent.push_back({uses_second_address ? *second_address : address,
+                              destination,
+                              {bytes.begin(), bytes.end()}});
       if (!network.is_dropped(network.sent.back())) network.inject_datagram(network.sent.back());
     }
     bool is_congested() override { return has_congested_socket; }
@@ -39,6 +42,7 @@ class VirtualUdpNetwork {
     VirtualUdpNetwork& network;
     TimePoint idle_time;  // When its thread is next idle.
     SocketAddress address;
+    std::optional<SocketAddress> second_address;  // Of the other family.
     bool has_congested_socket = false;
     std::unique_ptr<DatagramEndpoint> endpoint;
   };
@@ -67,7 +71,7 @@ class VirtualUdpNetwork {
   }
 
   void inject_datagram(const Datagram& datagram) {
-    in_flight_.emplace(now + one_way_delay, datagram);
+    in_flight_.emplace(now + get_delay(datagram), datagram);
   }
 
   void run_for(Duration duration) {
@@ -94,7 +98,8 @@ class VirtualUdpNetwork {
  private:
   void deliver_datagram(const Datagram& datagram) {
     for (Host& host : hosts_) {
-      if (host.address != datagram.destination) continue;
+      if (host.address != datagram.destination && host.second_address != datagram.destination)
+        continue;
       host.endpoint->handle_datagram(now, datagram.source, datagram.bytes);
     }
   }
@@ -106,6 +111,9 @@ class VirtualUdpNetwork {
   TimePoint now{1000s};
   std::vector<Datagram> sent;
   std::function<bool(const Datagram&)> is_dropped = [](const Datagram&) { return false; };
+  std::function<Duration(const Datagram&)> get_delay = [](const Datagram&) {
+    return one_way_delay;
+  };
   TestCluster cluster;
   Host& relay =
       add_host("192.0.2.1", cluster.create_credentials(Role::Relay), {.accepts_connections = true});

@@ -79,6 +79,19 @@ TEST_F(AnonymousWorkTest, AcceptsLargeCookiesUpToTheHeaderLimit) {
   EXPECT_EQ(get_status_line("", 33'000), "HTTP/1.1 400");
 }
 
+TEST_F(AnonymousWorkTest, KeepsALoadBalancersIdleConnectionLongerThanItDoes) {
+  relay.network->add_web_route("/", [](TimePoint, const HttpRequest&, const auto& respond) {
+    respond({.body = std::string(300, 'x')});
+  });
+  const auto get_response = [&](const std::string& headers) {
+    return receive_bytes(
+        connect_and_send(web_port, "GET / HTTP/1.1\r\nHost: a\r\n" + headers + "\r\n"), 300);
+  };
+  EXPECT_TRUE(get_response("").find("Keep-Alive: timeout=30\r\n") != std::string::npos);
+  EXPECT_TRUE(get_response("X-Forwarded-For: 192.0.2.9\r\n").find("Keep-Alive: timeout=620\r\n") !=
+              std::string::npos);
+}
+
 TEST_F(AnonymousWorkTest, ExpensiveRequestsGetUnderHalfOfTheThread) {
   constexpr int request_count = 20;
   static constexpr Duration request_cpu_time = 5ms;

@@ -1,10 +1,21 @@
 import type { PeerEvent, PeerRequest } from "../messages";
-import { findAudioPayloadType, writeAnswer, type RelayDescription } from "./session_description";
+import {
+  classifyHost,
+  findAudioPayloadType,
+  type HostKind,
+  writeAnswer,
+  type RelayDescription,
+} from "./session_description";
 
 interface Peer {
   request: AbortController;
-  connection?: RTCPeerConnection;
+  /** One for each kind of host that has been tried, until one of them reaches the relay. */
+  connections: RTCPeerConnection[];
+  hasPath: boolean;
 }
+
+/** The delay between the attempts for two kinds of host (RFC 8305). */
+const ATTEMPT_DELAY_MS = 250;
 
 /** Firefox hands audio frames to a worker up to 300 ms late, so it stays on the data channel. */
 function canReadSrtp(): boolean {
@@ -25,6 +36,8 @@ export class PeerConnections {
    * costs a request instead of a connection, of which Chromium allows 500 until it collects them.
    */
   private readonly descriptions = new Map<string, RelayDescription>();
+  /** The kind that last reached a relay. */
+  private preferredKind?: HostKind;
 
   constructor(private readonly worker: Worker) {
     const { port1, port2 } = new MessageChannel();
@@ -50,19 +63,51 @@ export class PeerConnections {
   };
 
   private async openPeer(id: number, origin: string, proof: string): Promise<void> {
-    const peer: Peer = { request: new AbortController() };
+    const peer: Peer = { request: new AbortController(), connections: [], hasPath: false };
     this.peers.set(id, peer);
     const { retryDelayMs, ...relay } = await this.takeDescription(origin, peer.request.signal);
     if (peer.request.signal.aborted) return;
     if (retryDelayMs !== undefined && !proof)
       return this.postEvent({ type: "peerRefused", id, retryDelayMs }, []);
 
-    const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
-    peer.connection = connection;
-    connection.onconnectionstatechange = () => {
-      if (connection.connectionState === "connected") this.descriptions.set(origin, relay);
-      if (connection.connectionState === "failed") this.reportFailure(id);
-    };
+    // A relay identifies a session by its source address. With candidates of both address families,
+    // a browser would change that address whenever it ranks the other family higher.
+    const kinds = [...new Set(relay.hosts.map(classifyHost))].sort(
+      (left, right) => Number(right === this.preferredKind) - Number(left === this.preferredKind),
+    );
+    let failureCount = 0;
+    for (const [index, kind] of kinds.entries()) {
+      if (index > 0) await new Promise((resolve) => setTimeout(resolve, ATTEMPT_DELAY_MS));
+      if (peer.hasPath || peer.request.signal.aborted) return;
+      const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+      peer.connections.push(connection);
+      connection.oniceconnectionstatechange = () => {
+        if (connection.iceConnectionState !== "connected" || peer.hasPath) return;
+        peer.hasPath = true;
+        this.preferredKind = kind;
+        for (const other of peer.connections) if (other !== connection) other.close();
+      };
+      connection.onconnectionstatechange = () => {
+        if (connection.connectionState === "connected") this.descriptions.set(origin, relay);
+        if (connection.connectionState !== "failed") return;
+        if (peer.hasPath || ++failureCount === kinds.length) this.reportFailure(id);
+      };
+      const hosts = relay.hosts.filter((host) => classifyHost(host) === kind);
+      await this.negotiateConnection(id, connection, { ...relay, hosts }, proof).catch(
+        (error: unknown) => {
+          // An earlier attempt that succeeded meanwhile has closed this one.
+          if (!peer.hasPath) throw error;
+        },
+      );
+    }
+  }
+
+  private async negotiateConnection(
+    id: number,
+    connection: RTCPeerConnection,
+    relay: RelayDescription,
+    proof: string,
+  ): Promise<void> {
     if (canReadSrtp()) {
       // Chromium bypasses a transform that is set in a later task.
       const { receiver } = connection.addTransceiver("audio", { direction: "recvonly" });
@@ -94,7 +139,7 @@ export class PeerConnections {
     const peer = this.peers.get(id);
     this.peers.delete(id);
     peer?.request.abort();
-    peer?.connection?.close();
+    for (const connection of peer?.connections ?? []) connection.close();
   }
 
   private reportFailure(id: number): void {

@@ -15,6 +15,14 @@ const AUDIO_CODEC = "opus/48000/2";
 const VIDEO_CODEC = "VP8/90000";
 const MAX_HOST_PRIORITY = 2130706431;
 
+/** A name may resolve to either address family, or to a NAT64 gateway. */
+export type HostKind = "ipv4" | "ipv6" | "name";
+
+export function classifyHost(host: string): HostKind {
+  if (host.includes(":")) return "ipv6";
+  return /^[\d.]+$/.test(host) ? "ipv4" : "name";
+}
+
 function findPayloadType(offer: string, codec: string): number {
   const match = offer.match(new RegExp(`^a=rtpmap:(\\d+) ${codec}`, "im"));
   if (!match) throw new Error(`the WebRTC offer lacks codec ${codec}`);

@@ -15,6 +15,8 @@ const MAX_BUFFERED_SIZE = 2048;
  * The commands are those of src/transport/webrtc/webrtc_session.h.
  */
 export class WebRtcConnection implements Connection {
+  /** One for each attempt to reach the relay. At most one of them opens, and becomes channel. */
+  private readonly attemptChannels = new Set<RTCDataChannel>();
   private channel?: RTCDataChannel;
   private payloadType?: number;
   private hasReceivedProbe = false;
@@ -63,7 +65,8 @@ export class WebRtcConnection implements Connection {
 
   closeConnection(): void {
     this.isClosed = true;
-    if (this.channel) this.channel.onopen = this.channel.onmessage = this.channel.onclose = null;
+    for (const channel of this.attemptChannels)
+      channel.onopen = channel.onmessage = channel.onclose = null;
     this.peerPort.postMessage({ type: "closePeer", id: this.id } satisfies PeerRequest);
   }
 
@@ -72,9 +75,10 @@ export class WebRtcConnection implements Connection {
   }
 
   private attachChannel(channel: RTCDataChannel): void {
-    this.channel = channel;
+    this.attemptChannels.add(channel);
     channel.binaryType = "arraybuffer";
     channel.onopen = () => {
+      this.channel = channel;
       this.sendDueCommand(readClockMs());
       this.events.handleConnected();
     };
@@ -83,7 +87,10 @@ export class WebRtcConnection implements Connection {
       this.sendDueCommand(nowMs);
       this.events.handleMessage(new Uint8Array(data), nowMs);
     };
-    channel.onclose = () => this.events.handleClosed();
+    channel.onclose = () => {
+      this.attemptChannels.delete(channel);
+      if (channel === this.channel || this.attemptChannels.size === 0) this.events.handleClosed();
+    };
   }
 
   /** Any message on the data channel shows that the relay has not moved to SRTP yet. */
