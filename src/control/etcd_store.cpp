@@ -79,8 +79,11 @@ TransactionResult read_transaction_result(const Json& json) {
 Result<TransactionResult> parse_response(const Result<HttpResponse>& response) {
   if (response && response->status == 200)
     return convert_json(response->body, read_transaction_result);
-  return make_error(ErrorCode::Unavailable,
-                    "etcd: " + (response ? response->body : response.error().message));
+  if (!response) return make_error(ErrorCode::Unavailable, "etcd: " + response.error().message);
+  const Result<std::string> message = convert_json(response->body, [](const nlohmann::json& json) {
+    return json.at("message").get<std::string>();
+  });
+  return make_error(ErrorCode::Unavailable, "etcd: " + (message ? *message : response->body));
 }
 
 }  // namespace

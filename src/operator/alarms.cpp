@@ -1,6 +1,7 @@
 #include "operator/alarms.h"
 
 #include <array>
+#include <map>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -29,6 +30,7 @@ constexpr std::size_t max_listed_subject_count = 8;
 struct Subject {
   std::string name;
   std::string detail;
+  std::string role;  // Of a node.
 };
 using Subjects = std::vector<Subject>;
 
@@ -47,9 +49,9 @@ Subjects select_subjects(const Json& candidates, Predicate is_affected) {
   Subjects subjects;
   for (const Json& candidate : candidates) {
     if (!is_affected(candidate)) continue;
-    subjects.push_back({candidate["name"], candidate.value("is_reachable", false)
-                                               ? candidate.value("error", "")
-                                               : ""});
+    subjects.push_back({candidate["name"],
+                        candidate.value("is_reachable", false) ? candidate.value("error", "") : "",
+                        candidate.value("role", "")});
   }
   return subjects;
 }
@@ -135,10 +137,15 @@ Subjects find_nodes_with_lost_segments(const Json& status) {
 }
 
 Subjects find_unarchived_stages(const Json& status) {
-  const bool has_archive = has_archive_node(status);
+  const bool is_archive_down =
+      has_archive_node(status) && std::ranges::none_of(status["nodes"], [](const Json& node) {
+        return node["role"] == "archive" && node["is_reachable"];
+      });
   return select_subjects(status["stages"], [&](const Json& stage) {
     const Json& lag_s = stage["archive_lag_seconds"];
-    return lag_s.is_null() ? has_archive && stage["is_streaming"] : lag_s > max_archive_lag_s;
+    if (lag_s > max_archive_lag_s) return true;
+    return stage["is_streaming"] &&
+           (is_archive_down || (lag_s.is_null() && has_archive_node(status)));
   });
 }
 
@@ -167,7 +174,13 @@ Subjects find_unhealthy_rigs(const Json& status) {
 }
 
 Subjects find_unreachable_nodes(const Json& status) {
-  return select_subjects(status["nodes"], [](const Json& node) { return !node["is_reachable"]; });
+  return select_subjects(status["nodes"], [&](const Json& node) {
+    const auto is_ended_stage_of_rig = [&](const Json& stage) {
+      return stage["state"] == "ended" && stage["name"] == node.value("stage", "");
+    };
+    return !node["is_reachable"] &&
+           !(node["role"] == "rig" && std::ranges::any_of(status["stages"], is_ended_stage_of_rig));
+  });
 }
 
 Subjects find_faulty_nodes(const Json& status) {
@@ -212,7 +225,7 @@ Subjects find_degraded_archives(const Json& status) {
   return select_subjects(status["nodes"], [&](const Json& node) {
     // Without etcd, no node can compare its disk with the manifest.
     return !node.value("is_writable", true) ||
-           (status["has_control_quorum"] && !node.value("is_caught_up", true));
+           (status["has_control_quorum"] && node.value("lacks_copies", false));
   });
 }
 
@@ -310,14 +323,20 @@ constexpr auto alarm_rules = std::to_array<AlarmRule>({
 });
 
 std::string format_message(std::string_view summary, const Subjects& subjects) {
-  std::vector<std::string> parts;
+  std::vector<std::string> parts, role_parts;
+  std::map<std::string, int> omitted_counts_by_role;
   for (const Subject& subject : subjects) {
-    if (parts.size() == max_listed_subject_count) {
-      parts.push_back(fmt::format("and {} more", subjects.size() - parts.size()));
-      break;
+    if (parts.size() < max_listed_subject_count) {
+      parts.push_back(subject.name + (subject.detail.empty() ? "" : " (" + subject.detail + ")"));
+    } else if (!subject.role.empty()) {
+      ++omitted_counts_by_role[subject.role];
     }
-    parts.push_back(subject.name + (subject.detail.empty() ? "" : " (" + subject.detail + ")"));
   }
+  for (const auto& [role, count] : omitted_counts_by_role)
+    role_parts.push_back(fmt::format("{}: {}", role, count));
+  if (subjects.size() > parts.size())
+    parts.push_back(fmt::format("and {} more", subjects.size() - parts.size()));
+  if (!role_parts.empty()) parts.back() += fmt::format(" ({})", fmt::join(role_parts, ", "));
   return fmt::format("{}: {}", summary, fmt::join(parts, ", "));
 }
 

@@ -80,6 +80,9 @@ void ClusterHistory::update_stage(Json& stage) {
   if (!earlier.is_null() && earlier["state"] != stage["state"])
     add_event("info", fmt::format("Stage {}: {}", name, stage.value("state", "")));
 
+  stage["earlier_freezes_total"] =
+      history.freeze_count -
+      std::min(history.freeze_count, stage.value("freezes_total", std::uint64_t{0}));
   stage["freezes_total"] = history.freeze_count;
   std::deque<Json>& samples = history.samples;
   // Samples from the future remain after the system clock was set back.

@@ -1,5 +1,6 @@
 #include "operator/cluster_status.h"
 
+#include <cmath>
 #include <set>
 
 #include "control/json_types.h"
@@ -36,6 +37,7 @@ Json describe_node(const NodeRecord& node, Result<Json> status) {
     description.emplace("version", "<=0.2.0");
     description.emplace("protocol_version", 1);
   }
+  if (node.role == Role::Rig) description["stage"] = node.stage;
   if (!node.web_url.empty()) description["web_url"] = node.web_url;
   description["state"] = describe_node_state(description);
   description["activity"] = describe_node_activity(description);
@@ -57,6 +59,8 @@ void add_encoder_stage(Json& summary, const Json& node, const Json& stage) {
   if (!summary["primary_encoder"].is_null() && !is_better) return;
   summary["primary_encoder"] = node["name"];
   for (const char* key : {"rigs", "point_count", "is_streaming"}) summary[key] = stage[key];
+  // An encoder without subscribers for more than the base layer fuses only a sample of the images.
+  if (!stage["is_primary"]) summary["point_count"] = nullptr;
 }
 
 void add_relay_stage(Json& summary, const Json& node, const Json& stage) {
@@ -93,6 +97,24 @@ void add_spool_backlog(Json& summary, const Json& nodes) {
         keep_maximum(summary["archive_lag_seconds"], backlog_s);
     }
   }
+}
+
+// Viewers report the layers of their last frame, and an archive node measures its lag up to the
+// last frame, so neither figure shows that a live stage has stopped.
+void apply_outage(Json& summary, const StageRecord& stage, const Json& nodes) {
+  summary["levels"] = Json::array({{{"viewer_count", summary["viewer_count"]}}});
+  std::optional<double> outage_s;
+  for (const Json& node : nodes) {
+    for (const Json& node_stage : node.value("stages", Json::array())) {
+      const std::optional<double> silence_s = get_silence_seconds(node, node_stage);
+      if (node["role"] != "archive" || node_stage["name"] != stage.name || !silence_s) continue;
+      const double live_s = node["cluster_time_seconds"].get<double>() -
+                            to_seconds(stage.state_change_time.time_since_epoch());
+      if (node_stage["newest_capture_time_seconds"] > 0)
+        outage_s = std::min({outage_s.value_or(live_s), live_s, *silence_s});
+    }
+  }
+  if (outage_s) keep_maximum(summary["archive_gap_seconds"], std::floor(*outage_s));
 }
 
 // Null unless an off-air command that a Live command did not know of keeps the stage off air.
@@ -171,6 +193,8 @@ Json summarize_stage(const StageRecord& stage, const Json& nodes) {
     add_spool_backlog(summary, nodes);
   // The nodes keep reporting the figures of their last frame.
   if (!summary["is_streaming"]) summary["point_count"] = summary["viewer_frame_age_seconds"] = 0;
+  if (!summary["is_streaming"] && !has_recent_frame && summary["state"] == "live")
+    apply_outage(summary, stage, nodes);
   return summary;
 }
 

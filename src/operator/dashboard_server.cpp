@@ -111,14 +111,20 @@ void DashboardServer::add_data_route(const std::string& path, DashboardAccess ac
     const auto refuse = [&](ErrorCode code, const char* message) {
       respond(make_http_response(make_error(code, message)));
     };
-    if (!has_access_token(request, make_dashboard_token(client_, DashboardAccess::Control))) {
+    const bool has_control_access =
+        has_access_token(request, make_dashboard_token(client_, DashboardAccess::Control));
+    if (!has_control_access) {
       if (!has_access_token(request, make_dashboard_token(client_, DashboardAccess::Read)))
-        return refuse(ErrorCode::PermissionDenied, "the access token is missing or wrong");
+        return refuse(ErrorCode::PermissionDenied,
+                      "the access token is missing or wrong; open the whole link that `voxcast "
+                      "dashboard` or `voxcast up` prints");
       if (access != DashboardAccess::Read)
         return refuse(ErrorCode::PermissionDenied, "the access token is read-only");
     }
     if (last_status_.is_null())
       return refuse(ErrorCode::Unavailable, "the dashboard server is starting");
+    // produce_status() does not suspend, so it reports this request's access.
+    last_status_["can_change_stages"] = has_control_access;
     tasks_.start_task((this->*producer)(std::move(request.body)), [=](Result<std::string> body) {
       respond(make_http_response(std::move(body), content_type));
     });

@@ -59,9 +59,11 @@ std::string describe_conflict(const Json& stage) {
 }
 
 std::string format_stage(const Json& stage) {
+  const std::string amount = stage["point_count"].is_null()
+                                 ? "the base layer (nobody subscribes to more)"
+                                 : fmt::format("{} points", get_number(stage, "point_count"));
   const std::string source =
-      stage["is_streaming"] ? fmt::format("{} points from {}", get_number(stage, "point_count"),
-                                          get_text(stage, "primary_encoder"))
+      stage["is_streaming"] ? fmt::format("{} from {}", amount, get_text(stage, "primary_encoder"))
                             : "no frames";
   const std::string archive =
       stage["archive_lag_seconds"].is_null() ? "no archive node" : describe_archive_progress(stage);

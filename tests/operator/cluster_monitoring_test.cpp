@@ -106,8 +106,52 @@ TEST(Alarms, RelaysWithoutViewersOrCapacityRaiseNoSpareCapacity) {
 }
 
 TEST(Alarms, AnOutageOfEtcdDoesNotDegradeArchiveNodes) {
-  EXPECT_THAT(list_members(make_status({{"/2/is_caught_up", false}}, false)["alarms"], "name"),
+  EXPECT_THAT(list_members(make_status({{"/2/lacks_copies", true}}, false)["alarms"], "name"),
               ElementsAre("EtcdWithoutQuorum"));
+}
+
+TEST(Alarms, AnArchiveNodeIsDegradedOnlyOnceItHasFoundMissingCopies) {
+  EXPECT_THAT(make_status({{"/2/is_caught_up", false}})["alarms"], testing::IsEmpty());
+  EXPECT_THAT(list_members(make_status({{"/2/lacks_copies", true}})["alarms"], "name"),
+              ElementsAre("ArchiveDegraded"));
+}
+
+TEST(Alarms, LossOfEveryArchiveNodeStaysCriticalWhileTheSpoolsBacklogIsShort) {
+  const Json status = make_status({{"/2", make_unreachable_node("archive")},
+                                   {"/0/spools/0", Json{{"name", "main"}, {"segment_count", 4}}}});
+  EXPECT_THAT(list_members(status["alarms"], "name"), ElementsAre("ArchiveLagging", "NodeDown"));
+}
+
+TEST(Alarms, ALongListOfNodesNamesTheRolesThatItOmits) {
+  NodeChanges changes;
+  for (int index = 3; index < 18; ++index)
+    changes["/" + std::to_string(index)] = make_unreachable_node(index < 16 ? "rig" : "control");
+  EXPECT_THAT(make_status(changes)["alarms"][0].value("message", ""),
+              HasSubstr("and 7 more (control: 2, rig: 5)"));
+}
+
+TEST(Alarms, ARigMayStopOnceItsStageHasEnded) {
+  Json rig = make_unreachable_node("rig");
+  rig["stage"] = "main";
+  EXPECT_THAT(list_members(make_status({{"/3", rig}})["alarms"], "name"), ElementsAre("NodeDown"));
+  EXPECT_THAT(make_status({{"/3", rig},
+                           {"/0/stages/0/state", Json("ended")},
+                           {"/1/stages/0/state", Json("ended")}})["alarms"],
+              testing::IsEmpty());
+}
+
+TEST(ClusterStatus, ReportsNoPointCountOfAnEncoderThatProducesOnlyTheBaseLayer) {
+  const Json status = make_status({{"/0/stages/0/is_primary", false}});
+  EXPECT_TRUE(status["stages"][0]["point_count"].is_null());
+  EXPECT_EQ(make_status()["stages"][0]["point_count"], 9);
+}
+
+TEST(ClusterStatus, AnOutageOfALiveStageIsMissingTimeWithoutLayers) {
+  const Json stage = make_status({{"/0", make_unreachable_node("encoder")},
+                                  {"/2/cluster_time_seconds", 135.5},
+                                  {"/2/stages/0/newest_capture_time_seconds", 100}})["stages"][0];
+  EXPECT_EQ(stage["archive_gap_seconds"], 35);
+  EXPECT_EQ(stage["levels"], Json::parse(R"([{"viewer_count": 100}])"));
 }
 
 TEST(Alarms, AnIdleEncoderSampleRaisesNoAlarmWhileRelaysReceiveFrames) {
@@ -161,6 +205,7 @@ TEST(ClusterHistory, RelayRestartLeavesEventsAndKeepsFreezeCount) {
   status = history.add_status(
       make_status({{"/1/stages/0/freezes_total", 8}, {"/1/uptime_seconds", 1}}), 2);
   EXPECT_EQ(status["stages"][0]["freezes_total"], 15);
+  EXPECT_EQ(status["stages"][0]["earlier_freezes_total"], 7);
   EXPECT_THAT(
       list_members(status["events"], "message"),
       testing::IsSupersetOf({"Down: relay-1", "relay-1 restarted", "Cleared. Down: relay-1"}));

@@ -4,6 +4,9 @@ export type Severity = "info" | "warning" | "critical";
 export interface ClusterStatus {
   /** The Unix time of the dashboard server when it answered. */
   server_time_seconds: number;
+  /** Whether the token of the request may change a stage's state. */
+  can_change_stages: boolean;
+  has_control_quorum: boolean;
   alarms: { severity: Severity; message: string; advice: string }[];
   /** Newest first. */
   events: { time_seconds: number; severity: Severity; message: string }[];
@@ -18,7 +21,8 @@ export interface StageSummary {
   /** Identifies the stored state, in microseconds of cluster time. */
   state_change_time: number;
   is_streaming: boolean;
-  point_count: number;
+  /** Null while no encoder produces more than the base layer. */
+  point_count: number | null;
   encoders: string[];
   rigs: { name: string; health: string; is_healthy: boolean }[];
   viewer_count: number;
@@ -26,6 +30,8 @@ export interface StageSummary {
   levels: { viewer_count: number }[];
   viewer_frame_age_seconds: number;
   freezes_total: number;
+  /** The part of freezes_total on relays that have stopped since, which `status` lacks. */
+  earlier_freezes_total: number;
   archive_lag_seconds: number | null;
   archive_gap_seconds: number | null;
   samples: StageSample[];

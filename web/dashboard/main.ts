@@ -71,14 +71,18 @@ function showStatus(status: ClusterStatus): void {
   );
   for (const [name, panel] of stagePanels) {
     if (status.stages.some((stage) => stage.name === name)) continue;
+    panel.summaryRow.remove();
     panel.element.remove();
     stagePanels.delete(name);
   }
   for (const stage of status.stages) {
     const panel = stagePanels.get(stage.name) ?? new StagePanel(stage.name);
-    if (!stagePanels.has(stage.name)) getElement("#stages").append(panel.element);
+    if (!stagePanels.has(stage.name)) {
+      getElement("#stage-bar").append(panel.summaryRow);
+      getElement("#stages").append(panel.element);
+    }
     stagePanels.set(stage.name, panel);
-    panel.showStatus(stage, status.nodes);
+    panel.showStatus(stage, status);
   }
   const nodes = [...status.nodes].sort(
     (left, right) => Number(left.is_ready) - Number(right.is_ready),
@@ -107,6 +111,7 @@ async function refreshStatus(): Promise<void> {
     showAlarms([{ severity: "critical", message: `No current data${age}`, advice }, ...lastAlarms]);
     document.title = "(no data) Voxcast dashboard";
     getElement("main").classList.add("stale");
+    for (const panel of stagePanels.values()) panel.controls.recordServerFailure();
   }
 }
 

@@ -1,4 +1,4 @@
-import type { NodeStatus, StageSummary } from "./cluster_status";
+import type { ClusterStatus, NodeStatus, StageSummary } from "./cluster_status";
 import { createElement } from "./elements";
 import { describeFailure, setStageState } from "./server_api";
 
@@ -21,6 +21,14 @@ function isStateApplied(stage: StageSummary, nodes: NodeStatus[]): boolean {
     );
 }
 
+/** Returns whether a command can be stored, and confirmed by every encoder and relay. */
+function canConfirmCommand({ has_control_quorum: hasQuorum, nodes }: ClusterStatus): boolean {
+  return (
+    hasQuorum &&
+    nodes.every((node) => node.is_reachable || (node.role !== "encoder" && node.role !== "relay"))
+  );
+}
+
 /** The buttons that change one stage's state, each after a confirmation. */
 export class StageControls {
   private readonly result = createElement("output", []);
@@ -30,6 +38,9 @@ export class StageControls {
   private clickedChangeTime?: number;
   private clickCount = 0;
   private isResultOutdated?: StatusPredicate;
+  /** The last click, while its failure is shown. */
+  private failedClick?: { description: string; state: string; changeTime: number };
+  private hasClusterFault = false;
   readonly element = createElement("div", [this.result], "controls");
 
   constructor(private readonly stageName: string) {
@@ -45,17 +56,39 @@ export class StageControls {
     }
   }
 
-  showState(stage: StageSummary, nodes: NodeStatus[]): void {
+  recordServerFailure(): void {
+    this.hasClusterFault = true;
+  }
+
+  showState(stage: StageSummary, status: ClusterStatus): void {
     this.changeTime = stage.state_change_time;
     const isSettled = this.changeTime !== this.clickedChangeTime;
-    for (const [state, button] of this.buttons)
-      button.disabled = (isSettled || state === "live") && state === stage.state;
-    if (this.isResultOutdated?.(stage, nodes)) this.showResult("");
+    for (const [state, button] of this.buttons) {
+      const isCurrent = (isSettled || state === "live") && state === stage.state;
+      button.disabled = isCurrent || !status.can_change_stages;
+      button.title = status.can_change_stages ? "" : "This link is read-only";
+    }
+    if (this.isResultOutdated?.(stage, status.nodes)) this.showResult("");
+    const hadClusterFault = this.hasClusterFault;
+    this.hasClusterFault = !canConfirmCommand(status);
+    if (hadClusterFault && !this.hasClusterFault) this.removeFailureCause();
+  }
+
+  /** The operator must still learn of a click that was lost, until a later command replaces it. */
+  private removeFailureCause(): void {
+    if (!this.failedClick) return;
+    const { description, state, changeTime } = this.failedClick;
+    if (changeTime !== this.changeTime) return this.showResult("");
+    this.showResult(
+      `${description} had no effect.`,
+      (stage) => stage.state === state || stage.state_change_time !== changeTime,
+    );
   }
 
   private showResult(text: string, isOutdated?: StatusPredicate): void {
     this.result.textContent = text;
     this.isResultOutdated = isOutdated;
+    this.failedClick = undefined;
   }
 
   private async changeState(state: string, label: string): Promise<void> {
@@ -64,7 +97,7 @@ export class StageControls {
     this.clickedChangeTime = changeTime;
     const clickNumber = ++this.clickCount;
     for (const [name, button] of this.buttons) button.disabled &&= name === "live";
-    const clickTime = new Date().toLocaleTimeString();
+    const description = `“${label}” at ${new Date().toLocaleTimeString()}`;
     this.showResult("Waiting for the nodes…");
     try {
       await setStageState(this.stageName, state, changeTime, followsOwnClick && state !== "live");
@@ -75,9 +108,10 @@ export class StageControls {
     } catch (error) {
       if (clickNumber !== this.clickCount) return;
       this.showResult(
-        `“${label}” at ${clickTime} was not confirmed. ${describeFailure(error)}`,
+        `${description} was not confirmed. ${describeFailure(error)}`,
         (stage, nodes) => stage.state === state && isStateApplied(stage, nodes),
       );
+      this.failedClick = { description, state, changeTime };
     }
   }
 }

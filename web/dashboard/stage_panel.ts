@@ -1,4 +1,4 @@
-import type { NodeStatus, StageSummary } from "./cluster_status";
+import type { ClusterStatus, StageSummary } from "./cluster_status";
 import { createBadge, createElement, createTable, patchChildren } from "./elements";
 import { renderFramePhases } from "./frame_phases";
 import { renderPlots } from "./plots";
@@ -7,14 +7,18 @@ import { StageControls } from "./stage_controls";
 
 function renderFigures(stage: StageSummary): HTMLElement {
   const gapS = stage.archive_gap_seconds ?? 0;
+  const earlierFreezeCount = stage.earlier_freezes_total;
   const figures = {
     Viewers: stage.viewer_count.toLocaleString(),
     "Oldest frame on screen":
       stage.viewer_frame_age_seconds > 0
         ? `${(stage.viewer_frame_age_seconds * 1000).toFixed(0)} ms`
         : "–",
-    Freezes: stage.freezes_total.toLocaleString(),
-    Points: stage.is_streaming ? stage.point_count.toLocaleString() : "–",
+    Freezes: (stage.freezes_total - earlierFreezeCount).toLocaleString(),
+    ...(earlierFreezeCount > 0 && {
+      "Freezes on stopped relays": earlierFreezeCount.toLocaleString(),
+    }),
+    Points: stage.is_streaming ? (stage.point_count?.toLocaleString() ?? "base layer only") : "–",
     Encoders: String(stage.encoders.length),
     "Archive lag":
       stage.archive_lag_seconds === null
@@ -49,22 +53,26 @@ export class StagePanel {
   private readonly tree = createElement("div", [], "tree");
   private readonly plots = createElement("div", [], "plots");
   private readonly phases = createElement("div", [], "phases");
-  private readonly controls: StageControls;
+  readonly controls: StageControls;
   private isStreaming = false;
+  /** The stage's name, state and buttons, which stay on screen. */
+  readonly summaryRow: HTMLElement;
   readonly element: HTMLElement;
 
   constructor(name: string) {
     this.controls = new StageControls(name);
     const tree = createElement("div", [createElement("h3", ["Relay tree"]), this.tree]);
+    this.summaryRow = createElement("header", [this.heading, this.controls.element]);
     this.element = createElement("section", [
-      createElement("header", [this.heading, this.controls.element]),
+      createElement("strong", [`Stage ${name}`]),
       createElement("div", [this.preview, this.details, tree], "columns"),
       this.plots,
       this.phases,
     ]);
   }
 
-  showStatus(stage: StageSummary, nodes: NodeStatus[]): void {
+  showStatus(stage: StageSummary, status: ClusterStatus): void {
+    const { nodes } = status;
     this.heading.replaceChildren(
       createElement("h2", [stage.name]),
       createBadge(stage.state, stage.state === "live" ? "good" : "warning"),
@@ -82,7 +90,7 @@ export class StagePanel {
           : createBadge(`${rig.name} ${rig.health}`, "critical"),
       ),
     );
-    this.controls.showState(stage, nodes);
+    this.controls.showState(stage, status);
     this.plots.replaceChildren(...renderPlots(stage.samples));
     this.phases.replaceChildren(...renderFramePhases(stage.phases));
     this.isStreaming = stage.is_streaming;

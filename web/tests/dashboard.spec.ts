@@ -137,6 +137,41 @@ test("removes a failed click's message once every node applies the state", async
   await expect(page.locator("output")).toBeEmpty();
 });
 
+test("removes the cause of a failed click once the server answers again", async ({ page }) => {
+  cluster.runCommand("stage", "live", STAGE_NAME);
+  await page.goto(cluster.getUrl("Dashboard").href);
+  await expect(page.getByText("live", { exact: true })).toBeVisible();
+  await page.route("**/api/*", (route) => route.abort());
+  await expect(page.locator("main")).toHaveClass("stale");
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Hold" }).click();
+  await expect(page.locator("output")).toContainText("server does not answer");
+  await page.unrouteAll();
+  await expect(page.locator("output")).toHaveText(/^“Hold” at .* had no effect\.$/);
+  cluster.runCommand("stage", "rehearsal", STAGE_NAME);
+  await expect(page.locator("output")).toBeEmpty();
+  cluster.runCommand("stage", "live", STAGE_NAME);
+});
+
+test("keeps every stage's buttons on screen, and alarms do not move them", async ({ page }) => {
+  const alarms: ClusterStatus["alarms"] = [];
+  await page.setViewportSize({ width: 1366, height: 768 });
+  await page.route("**/api/status", async (route) => {
+    const status = (await (await route.fetch()).json()) as ClusterStatus;
+    status.stages.push(...status.stages.map((stage) => ({ ...stage, name: "second" })));
+    await route.fulfill({ json: { ...status, alarms } });
+  });
+  await page.goto(cluster.getUrl("Dashboard").href);
+  const button = page.getByRole("button", { name: "End" }).nth(1);
+  const box = await button.boundingBox();
+  for (const message of ["First", "Second"])
+    alarms.push({ severity: "critical", message, advice: "Act." });
+  await expect(page.getByRole("alert")).toContainText("Second");
+  await expect(button).toBeInViewport({ ratio: 1 });
+  expect(await button.boundingBox()).toEqual(box);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("shows a change as pending until the status has it, and no fault of an ended stage", async ({
   page,
 }) => {
@@ -180,9 +215,12 @@ test("shows the archive's gap, and keeps its alarms without the server", async (
 test("refuses a change with the read-only token", async ({ page }) => {
   const token = cluster.runCommand("dashboard", "--print-read-token");
   await page.goto(`${cluster.getUrl("Dashboard").origin}/#token=${token}`);
-  page.once("dialog", (dialog) => dialog.accept());
-  await page.getByRole("button", { name: "End" }).click();
-  await expect(page.locator("output")).toContainText("read-only");
+  await expect(page.getByRole("button", { disabled: true })).toHaveCount(3);
+  const response = await page.request.post(`${cluster.getUrl("Dashboard").origin}/api/stage`, {
+    headers: { Authorization: `Bearer ${token}` },
+    data: { name: STAGE_NAME, state: "ended" },
+  });
+  expect(await response.text()).toContain("read-only");
   expect(cluster.runCommand("stage", "list")).not.toMatch(/^ended/);
 });
 
@@ -243,6 +281,7 @@ test("shows nothing without the access token", async ({ page }) => {
   const { origin } = cluster.getUrl("Dashboard");
   await page.goto(`${origin}/#token=${"0".repeat(32)}`);
   await expect(page.getByRole("status")).toContainText("access token is missing or wrong");
+  await expect(page.getByRole("status")).toContainText("link that `voxcast dashboard`");
   const preview = await page.request.post(`${origin}/api/preview`, { data: STAGE_NAME });
   expect(preview.status()).toBe(403);
 });

@@ -53,7 +53,11 @@ Task<Status> ArchiveRepairer::sweep_periodically() {
     if (sweep_count % sweeps_per_full_sweep == 0) request_full_sweep();
     const std::uint64_t epoch = monitor_.get_epoch();
     status_.sweep_status = co_await sweep_archive(epoch);
-    if (!status_.sweep_status) status_.is_caught_up = false;
+    if (!status_.sweep_status) {
+      status_.is_caught_up = false;
+      const ErrorCode code = status_.sweep_status.error().code;
+      status_.lacks_copies |= code != ErrorCode::Unavailable && code != ErrorCode::Timeout;
+    }
     for (Duration remaining = status_.is_caught_up ? sweep_interval : retry_interval;
          remaining > 0s && !is_full_sweep_requested_ && epoch == monitor_.get_epoch();
          remaining -= check_interval) {
@@ -92,6 +96,7 @@ Task<Status> ArchiveRepairer::sweep_archive(std::uint64_t epoch) {
   status_.lost_count = pass.lost_count;
   lost_intervals_ = std::move(pass.lost_intervals);
   status_.is_caught_up = pass.repair_status && completeness;
+  status_.lacks_copies = !pass.repair_status;
   co_return pass.repair_status;
 }
 
@@ -327,6 +332,7 @@ Task<ArchiveRepairer::CopyCounts> ArchiveRepairer::count_copies(SegmentKey bucke
 
 Task<Status> ArchiveRepairer::repair_segment(SegmentId id) {
   status_.is_caught_up = false;
+  status_.lacks_copies = true;
   VOXCAST_CO_RETURN_IF_ERROR(co_await replica_.repair_segment(std::move(id)));
   ++status_.repaired_count;
   co_return Status();

@@ -9,6 +9,8 @@ namespace voxcast {
 struct RepairStatus {
   bool is_caught_up =
       false;  // The last sweep found, or made, every copy that this node should hold.
+  // Unlike !is_caught_up, this is false while the node has yet to compare its disk with etcd.
+  bool lacks_copies = false;
   std::uint64_t repaired_count = 0;
   std::uint64_t restored_count = 0;  // Manifest entries rebuilt from commit records.
   std::size_t lost_count = 0;  // Reported segments of which every node says that it has no copy.

@@ -24,6 +24,7 @@ nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk&
           {"error", failure ? "" : failure.error().message},
           {"is_writable", static_cast<bool>(service.write_status)},
           {"is_caught_up", service.repair.is_caught_up},
+          {"lacks_copies", service.repair.lacks_copies},
           {"free_disk_bytes", disk.get_free_size()},
           {"pending_segment_count", service.pending_segment_count},
           {"lost_segment_count", service.repair.lost_count},
