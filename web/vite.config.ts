@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { readFileSync, writeFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { brotliCompressSync, gzipSync } from "node:zlib";
@@ -28,6 +29,16 @@ const embeddedScripts: Plugin = {
   },
 };
 
+/** Lets a page's content security policy allow its inline script, and no other. */
+const inlineScriptHash: Plugin = {
+  name: "inline-script-hash",
+  transformIndexHtml(html) {
+    const script = html.match(/<script>(.*?)<\/script>/s)?.[1] ?? "";
+    const hash = createHash("sha256").update(script).digest("base64");
+    return html.replace("INLINE_SCRIPT_HASH", `'sha256-${hash}'`);
+  },
+};
+
 /** Writes the copies that a relay sends to a browser that accepts their content coding. */
 const compressedCopies: Plugin = {
   name: "compressed-copies",
@@ -45,7 +56,14 @@ const pageBuild: BuildOptions = {
   outDir: resolve(buildDirectory, "share/voxcast/web"),
   assetsInlineLimit: 0,
   chunkSizeWarningLimit: 700, // three.js alone takes 480 kB.
-  rollupOptions: { input: ["index.html", "dashboard/index.html"] },
+  rollupOptions: {
+    input: ["index.html", "dashboard/index.html", "src/service_worker.ts"],
+    output: {
+      // A service worker's URL is constant, and its directory contains the page.
+      entryFileNames: ({ name }) =>
+        name === "service_worker" ? "[name].js" : "assets/[name]-[hash].js",
+    },
+  },
 };
 
 /** One file with all but three.js, so that it works under any bundler, and without one. */
@@ -57,7 +75,7 @@ const playerBuild: BuildOptions = {
 
 export default defineConfig(({ mode }) => ({
   base: "./",
-  plugins: [embeddedScripts, mode !== "player" && compressedCopies],
+  plugins: [embeddedScripts, inlineScriptHash, mode !== "player" && compressedCopies],
   publicDir: mode === "player" ? "player" : "public",
   resolve: { alias: { "@wasm": resolve(buildDirectory, "web/wasm") } },
   build: { target, emptyOutDir: true, ...(mode === "player" ? playerBuild : pageBuild) },

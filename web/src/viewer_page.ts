@@ -1,5 +1,6 @@
 import type { Player } from "./player";
 import { StageRenderer } from "./render/stage_renderer";
+import { AlertBar } from "./ui/alert_bar";
 import { getElement } from "./ui/elements";
 import {
   describeError,
@@ -11,14 +12,15 @@ import {
 import { SoundControls } from "./ui/sound_controls";
 import { StagePicker } from "./ui/stage_picker";
 import { StatisticsPanel } from "./ui/statistics_panel";
-import { bindVrButton } from "./ui/vr_button";
+import { VrButton } from "./ui/vr_button";
 import { ScreenWakeLock } from "./ui/wake_lock";
 
 /** Connects player to the renderer and the controls of index.html. */
 export function startViewerPage(player: Player): void {
   const renderer = new StageRenderer(getElement("stage-canvas", HTMLCanvasElement), player);
   const statistics = new StatisticsPanel();
-  const stagePicker = new StagePicker((stage) => player.switchStage(stage));
+  const alerts = new AlertBar();
+  const stagePicker = new StagePicker(alerts, (stage) => player.switchStage(stage));
   const sound = new SoundControls((level) => player.setVolume(level));
   const wakeLock = new ScreenWakeLock();
 
@@ -29,7 +31,8 @@ export function startViewerPage(player: Player): void {
   window.addEventListener("pageshow", applyBandwidthLimit);
   applyBandwidthLimit();
   getElement("reset-view-button", HTMLButtonElement).onclick = () => renderer.resetView();
-  void bindVrButton(
+  const vrButton = new VrButton(
+    alerts,
     () => sound.startSoundUnlessMuted(),
     (session) => renderer.attachXrSession(session),
   );
@@ -48,5 +51,15 @@ export function startViewerPage(player: Player): void {
     stagePicker.updateStatus(status);
     wakeLock.setEnabled(status.state === "playing");
   });
-  player.addEventListener("error", ({ error }) => showNotice(describeError(error)));
+  player.addEventListener("error", ({ error }) => {
+    showNotice(describeError(error));
+    wakeLock.setEnabled(false);
+    void vrButton.endSession(); // A headset does not show the notice.
+  });
+  player.addEventListener("frame", registerServiceWorker);
+  function registerServiceWorker(): void {
+    player.removeEventListener("frame", registerServiceWorker);
+    // It is absent outside a secure context, and a browser's settings may refuse it.
+    navigator.serviceWorker?.register("service_worker.js").catch(() => undefined);
+  }
 }

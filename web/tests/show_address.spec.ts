@@ -57,6 +57,19 @@ test("a static copy of the page plays while the relay that it came from is down"
   }
 });
 
+test("a reload plays while the relay of the link is down", async ({ page }) => {
+  const viewer = new ViewerProbe(page);
+  await viewer.openViewer(cluster.makeViewerUrl());
+  await page.evaluate(async () => void (await navigator.serviceWorker.ready));
+  cluster.signalNode("relay-1", "SIGSTOP");
+  try {
+    await page.reload();
+    await viewer.waitForFrame();
+  } finally {
+    cluster.signalNode("relay-1", "SIGCONT");
+  }
+});
+
 test("WebRTC connects to an enrolled relay whose first certificate has expired", async ({
   page,
 }) => {

@@ -74,6 +74,65 @@ test("letter keys move the view while the stage list has the focus", async ({ pa
   await expect(page).toHaveURL(/stage=second/);
 });
 
+test("arrow keys move the view after the mouse has opened and closed the stage list", async ({
+  page,
+}) => {
+  await startPlayback();
+  const stageList = page.getByRole("combobox", { name: "Stage" });
+  await stageList.dispatchEvent("pointerdown");
+  await stageList.press("ArrowRight");
+  await stageList.press("ArrowDown");
+  expect(await stageList.inputValue()).toBe("main");
+});
+
+test("the sound button is lit only while there is sound", async ({ page }) => {
+  await installSoundMeter(page);
+  await startPlayback();
+  const button = page.getByRole("button", { name: "Sound" });
+  await button.click();
+  await page.getByLabel("Volume").fill("0");
+  await expect(button).toHaveAttribute("aria-pressed", "false");
+  await button.click();
+  await expectSound(page);
+});
+
+test("the notice of a refused switch can be closed", async ({ page }) => {
+  await startPlayback();
+  const stageList = page.getByRole("combobox", { name: "Stage" });
+  for (let attempt = 0; attempt < 2; ++attempt) {
+    await stageList.evaluate((list: HTMLSelectElement) => {
+      list.add(new Option("removed", "removed", true, true));
+      list.dispatchEvent(new Event("change"));
+    });
+    await expect(page.getByRole("alert")).toContainText("Cannot switch");
+    await page.getByRole("button", { name: "Close" }).click();
+    await viewer.waitForFrame(Date.now() + 300);
+    await expect(page.getByRole("alert")).toBeHidden();
+  }
+});
+
+test("offers the ticket's stages if the link names another", async ({ page }) => {
+  const url = new URL(cluster.makeViewerUrl());
+  url.hash = `stage=main&ticket=${cluster.runCommand("ticket", "--stage", "second")}`;
+  await viewer.openViewer(url.href);
+  const stageList = page.getByRole("combobox", { name: "Stage" });
+  await expect(stageList.locator("option:checked")).toHaveText("Choose a stage");
+  await stageList.selectOption("second");
+  await viewer.expectState("playing");
+});
+
+test("the stage lets the user undo a zoom of the page", async ({ page }) => {
+  await startPlayback();
+  const session = await page.context().newCDPSession(page);
+  for (const [pageScaleFactor, touchAction] of [
+    [3, "auto"],
+    [1, "none"],
+  ] as const) {
+    await session.send("Emulation.setPageScaleFactor", { pageScaleFactor });
+    await expect(page.locator("#stage-canvas")).toHaveCSS("touch-action", touchAction);
+  }
+});
+
 test("applies a bandwidth limit that the browser has restored", async ({ page }) => {
   await page.addInitScript(`
     const postMessage = Worker.prototype.postMessage;
@@ -101,7 +160,7 @@ test("names a lost WebGL context until it is restored", async ({ page }) => {
   await viewer.expectMovingPicture();
 });
 
-for (const pattern of ["**/*.wasm", "**/player-*.js", "**/viewer_page-*.js"]) {
+for (const pattern of ["**/*.wasm", "**/index-*.js", "**/player-*.js", "**/viewer_page-*.js"]) {
   test(`names a failed download of ${pattern}`, async ({ page }) => {
     await page.route(pattern, (route) => route.abort());
     await page.goto(cluster.makeViewerUrl());

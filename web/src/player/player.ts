@@ -48,6 +48,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
   private audio?: AudioOutput;
   private renderer?: THREE.WebGLRenderer;
   private bandwidthLimitMbps = 0;
+  private sentLimitMbps?: number;
   private pointBudget?: PointBudget;
   private pointCount = 0;
   private stageSwitchCount = 0;
@@ -89,11 +90,10 @@ export class Player extends THREE.Object3D<PlayerEvents> {
       this.postCommand({ type: "recordDisplay", captureTimeMs: frame.captureTimeMs, ageMs });
     });
     const drawnPointCount = this.visible && this.splats.visible ? this.pointCount : 0;
-    this.pointBudget?.addRefresh(
-      performance.now(),
-      drawnPointCount,
-      renderer.xr.getSession()?.frameRate,
-    );
+    const session = renderer.xr.getSession();
+    // A headset throttles the refreshes behind its own menu, however few the points are.
+    if (session?.visibilityState === "visible-blurred") this.pointBudget?.restartMeasurement();
+    else this.pointBudget?.addRefresh(performance.now(), drawnPointCount, session?.frameRate);
     const pose = computeHeadPose(renderer, camera, this);
     this.splats.setHeadPose(pose);
     if (this.needsHeadPose) this.postCommand({ type: "setHeadPose", pose });
@@ -187,6 +187,8 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     }
     if (["off_air", "ended", "denied"].includes(status.state)) this.clearMedia();
     this.needsHeadPose = true;
+    // Polled, since the events of a WebXR session and of the document come in any order.
+    this.sendBandwidthLimit();
     const hasChanged = !this.status || serializeState(this.status) !== serializeState(status);
     // Applications log statuses, and the token is a credential.
     Reflect.deleteProperty(status, "resumeToken");
@@ -207,8 +209,11 @@ export class Player extends THREE.Object3D<PlayerEvents> {
   }
 
   private readonly sendBandwidthLimit = (): void => {
-    const isVisible = !document.hidden || this.renderer?.xr.isPresenting;
+    const session = this.renderer?.xr.getSession();
+    const isVisible = session ? session.visibilityState !== "hidden" : !document.hidden;
     const megabitsPerSecond = isVisible ? this.bandwidthLimitMbps : HIDDEN_PAGE_LIMIT_MBPS;
+    if (megabitsPerSecond === this.sentLimitMbps) return;
+    this.sentLimitMbps = megabitsPerSecond;
     this.postCommand({ type: "setBandwidthLimit", megabitsPerSecond });
   };
 

@@ -11,6 +11,7 @@ const MAX_TARGET_HEIGHT_M = 2;
 const ORBIT_STEP_RAD = 0.08;
 const PAN_STEP_M = 0.05;
 const ZOOM_STEP_FACTOR = 1.12;
+const MAX_UNZOOMED_SCALE = 1.01;
 
 /** The camera outside a headset, with its mouse, touch and keyboard controls. */
 export class OrbitView {
@@ -18,6 +19,7 @@ export class OrbitView {
   private readonly controls: OrbitControls;
   private readonly previousTarget = INITIAL_TARGET.clone();
   private hasChanged = true;
+  private clickedElement: EventTarget | null = null;
 
   /** The view's target cannot leave computeBounds(), so the performers stay in sight. */
   constructor(
@@ -33,6 +35,10 @@ export class OrbitView {
     this.controls.addEventListener("change", () => (this.hasChanged = true));
     this.resetView();
     window.addEventListener("keydown", (event) => this.handleKey(event));
+    window.addEventListener("pointerdown", ({ target }) => (this.clickedElement = target));
+    // After a pinch on a panel, the stage may fill the screen, and must let the user zoom out.
+    visualViewport?.addEventListener("resize", () => this.yieldToPageZoom(canvas));
+    this.yieldToPageZoom(canvas);
   }
 
   resetView(): void {
@@ -71,10 +77,22 @@ export class OrbitView {
     return hasChanged;
   }
 
+  private yieldToPageZoom(canvas: HTMLCanvasElement): void {
+    const isPageZoomed = (visualViewport?.scale ?? 1) > MAX_UNZOOMED_SCALE;
+    canvas.style.touchAction = isPageZoomed ? "auto" : "none";
+    this.controls.enableZoom = !isPageZoomed;
+  }
+
   private handleKey(event: KeyboardEvent): void {
+    if (event.key === "Tab") this.clickedElement = null;
+    // A list keeps the focus after the mouse has closed it, although the user has left it.
+    const isClickedList =
+      event.target instanceof HTMLSelectElement &&
+      this.clickedElement instanceof Node &&
+      event.target.contains(this.clickedElement);
     const isInField = event.target instanceof Element && event.target.matches("input, select");
     // A field keeps its arrow keys. In a list, a letter would choose an option.
-    const isFieldKey = isInField && event.key.startsWith("Arrow");
+    const isFieldKey = isInField && !isClickedList && event.key.startsWith("Arrow");
     if (isFieldKey || event.ctrlKey || event.altKey || event.metaKey) return;
     const actions: Record<string, () => void> = {
       arrowleft: () => this.moveCamera(-ORBIT_STEP_RAD, 0, 1),

@@ -40,6 +40,11 @@ export class PointBudget {
     this.windowStartMs = timeMs;
   }
 
+  /** Discards the refreshes of the current window, and the interval up to the next one. */
+  restartMeasurement(): void {
+    this.previousTimeMs = -Infinity;
+  }
+
   private measureLateFraction(refreshRateHz?: number): number {
     const intervalsMs = this.intervalsMs.sort((first, second) => first - second);
     const shortIntervalMs = intervalsMs[intervalsMs.length >> 2] ?? 0;

@@ -42,7 +42,6 @@ export class StageRenderer {
     this.updateSize();
     window.addEventListener("resize", () => this.updateSize());
     canvas.addEventListener("webglcontextrestored", () => this.updateSize());
-    this.renderer.xr.addEventListener("sessionend", () => this.updateSize());
     this.renderer.setAnimationLoop(() => this.drawScene());
   }
 
@@ -60,7 +59,16 @@ export class StageRenderer {
   }
 
   async attachXrSession(session: XRSession): Promise<void> {
-    await this.renderer.xr.setSession(session);
+    // If a session ends before setSession() has finished, three.js throws in its own listener and
+    // keeps the headset's resolution. So what may be refused is requested first.
+    let hasEnded = false;
+    session.addEventListener("end", () => {
+      hasEnded = true;
+      setTimeout(() => this.updateSize());
+    });
+    await session.requestReferenceSpace("local-floor");
+    await this.renderer.getContext().makeXRCompatible();
+    if (!hasEnded) await this.renderer.xr.setSession(session);
   }
 
   private drawScene(): void {

@@ -10,7 +10,7 @@ export class SoundControls {
     this.button.disabled = this.slider.disabled = !isSecureContext;
     if (!isSecureContext) this.button.title = "Sound requires HTTPS";
     bindToggleButton(this.button, (isPressed) => this.setSoundEnabled(isPressed));
-    this.slider.oninput = () => this.setSoundEnabled(true);
+    this.slider.oninput = () => this.setSoundEnabled(this.slider.valueAsNumber > 0);
   }
 
   /** Call during a user gesture. */
@@ -20,6 +20,7 @@ export class SoundControls {
 
   private setSoundEnabled(isEnabled: boolean): void {
     this.hasUserChoice = true;
+    if (isEnabled && this.slider.valueAsNumber === 0) this.slider.value = this.slider.defaultValue;
     this.button.ariaPressed = String(isEnabled);
     this.setVolume(isEnabled ? this.slider.valueAsNumber : 0);
   }

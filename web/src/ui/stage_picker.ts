@@ -1,6 +1,7 @@
 import type { PlayerStatus } from "../player";
+import type { AlertBar } from "./alert_bar";
 import { getElement } from "./elements";
-import { formatSentence, setText } from "./notice";
+import { formatSentence } from "./notice";
 
 const DEFAULT_STAGE_MARKER = "default stage";
 
@@ -13,9 +14,13 @@ export class StagePicker {
   private isStageOptional = history.state === DEFAULT_STAGE_MARKER;
   private ownHash = location.hash;
 
-  constructor(switchStage: (stage: string) => void) {
+  constructor(
+    private readonly alerts: AlertBar,
+    switchStage: (stage: string) => void,
+  ) {
     this.select.onchange = () => {
       this.shownContent = "";
+      alerts.setText("stage", ""); // The same refusal is shown again.
       switchStage(this.select.value);
       this.hasUserSelection = true;
     };
@@ -34,8 +39,7 @@ export class StagePicker {
       this.hasUserSelection &&
       Boolean(refusalCause) &&
       !["full", "denied", "too_far"].includes(state);
-    setText("stage-refusal", isRefused ? formatSentence(`cannot switch: ${lastError}`) : "");
-    getElement("stage-refusal", HTMLElement).hidden = !isRefused;
+    this.alerts.setText("stage", isRefused ? formatSentence(`cannot switch: ${lastError}`) : "");
     // After a refused switch, stage is the previous one again.
     if (this.hasUserSelection || (state === "playing" && stages.length > 1)) {
       this.storeStageInUrl(stage);
@@ -50,6 +54,11 @@ export class StagePicker {
       ),
     );
     this.select.value = stage;
+    if (this.select.selectedIndex < 0) {
+      const placeholder = new Option("Choose a stage", "", true, true);
+      placeholder.disabled = true;
+      this.select.prepend(placeholder);
+    }
     this.select.hidden = stages.length === 0;
   }
 
