@@ -49,6 +49,11 @@ int main(int argument_count, char** arguments) {
     const int64_t capture_time_us = voxcast_get_time_us();
     read_camera(capture_time_us / 1e6);
     result = voxcast_rig_publish_image(rig, capture_time_us, &calibration, depths, colors);
+    /* A camera's timestamps can jump. The refused image is lost, and the show continues. */
+    if (result == VOXCAST_ERROR_INVALID_ARGUMENT) {
+      fprintf(stderr, "dropped an image: %s\n", voxcast_get_last_error());
+      result = VOXCAST_OK;
+    }
     usleep((useconds_t)(FRAME_INTERVAL_US - voxcast_get_time_us() % FRAME_INTERVAL_US));
   }
   if (result != VOXCAST_OK) fprintf(stderr, "%s\n", voxcast_get_last_error());

@@ -189,11 +189,14 @@ Status run_replay_export(ArchiveReader& reader, const ReplayOptions& options) {
 Status run_replay_broadcast(ArchiveReader& reader, const ReplayOptions& options) {
   const Result<ReplayRange> range = select_one_range(reader, options);
   VOXCAST_RETURN_IF_ERROR(range);
-  const StageName& target = options.rebroadcast.target_stage;
-  print_result(options, {{"stage", target}},
-               fmt::format("Broadcasting on stage {}; press Ctrl-C to stop", quote_text(target)));
-  std::fflush(stdout);
-  return rebroadcast_show(reader.get_client(), *range, options.rebroadcast);
+  RebroadcastOptions rebroadcast = options.rebroadcast;
+  const StageName& target = rebroadcast.target_stage;
+  rebroadcast.handle_start = [&] {
+    print_result(options, {{"stage", target}},
+                 fmt::format("Broadcasting on stage {}; press Ctrl-C to stop", quote_text(target)));
+    std::fflush(stdout);
+  };
+  return rebroadcast_show(reader.get_client(), *range, rebroadcast);
 }
 
 Status run_replay_delete(ArchiveReader& reader, const ReplayOptions& options) {

@@ -86,7 +86,10 @@ Result<PlyHeader> parse_ply_header(std::string_view contents) {
     if (keyword.empty()) continue;
     if (!has_signature) {
       has_signature = keyword == "ply" && take_token(arguments).empty();
-      if (!has_signature) return make_line_error("the PLY signature \"ply\" on a line of its own");
+      if (!has_signature)
+        return make_error(
+            ErrorCode::InvalidInput,
+            "the file does not start with the PLY signature \"ply\" on a line of its own");
     } else if (keyword == "format") {
       encoding = parse_enum<PlyEncoding>(encoding_names, take_token(arguments));
       if (!encoding) return make_line_error("ascii, binary_little_endian or binary_big_endian");

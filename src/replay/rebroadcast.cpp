@@ -7,6 +7,7 @@
 #include "cluster/topology.h"
 #include "control/control_routes.h"
 #include "control/stage_record.h"
+#include "node/provisioning.h"
 #include "node/roles/rig_hosting.h"
 #include "operator/cluster_status.h"
 #include "operator/stage_control.h"
@@ -78,8 +79,10 @@ Status run_player_rig(OperatorClient& client, const ReplayRange& range,
   std::atomic<bool> has_ended = false, has_rig_stopped = false, has_subscriber = false;
   std::future<Status> feeder = std::async(std::launch::async, [&] {
     Status status = wait_for_subscriber(client, *address, has_subscriber, is_interrupted);
-    if (status && !is_interrupted)
+    if (status && !is_interrupted) {
+      if (options.handle_start) options.handle_start();
       status = feed_player(client, range, options.includes_off_air, *player, is_interrupted);
+    }
     if (!has_rig_stopped) handle_end();
     has_ended = true;
     return status;
@@ -260,6 +263,9 @@ StageRecord make_target_stage(const Membership& membership, const Membership& co
 
 Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
                         const RebroadcastOptions& options) {
+  // Checked first, so that a missing certificate leaves no stage behind.
+  VOXCAST_RETURN_IF_ERROR(
+      load_node_credentials(client.get_config(), {Role::Rig, options.rig_name}));
   const Result<ReplayRange> played_range =
       options.includes_off_air ? range : trim_off_air_start(client, range);
   VOXCAST_RETURN_IF_ERROR(played_range);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
+
 #include "config/credential_directory.h"
 
 #include "replay/archive_reader.h"
@@ -14,6 +16,8 @@ struct RebroadcastOptions {
   std::string host = "127.0.0.1";  // Where the encoders reach this process.
   std::uint16_t port = 0;          // 0 selects a free one.
   bool includes_off_air = false;
+  // Called on another thread, once an encoder has subscribed.
+  std::function<void()> handle_start;
 };
 
 // Serves a recorded range as a rig of the target stage, in real time, until its end or a signal. A

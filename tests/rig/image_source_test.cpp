@@ -156,6 +156,14 @@ TEST(ImageSourceTest, UnitSettingAppliesToRgbdDepths) {
   EXPECT_NEAR(points[1].x - points[0].x, 1.5, 0.001);
 }
 
+TEST(ImageSourceTest, AFileOfAnotherFormatIsRefusedWithTheAcceptedFormats) {
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(write_file(directory / "take.mkv", as_byte_span("\x1a\x45\xdf\xa3matroska\n")));
+  EXPECT_THAT(open_recording_source({.inputs = {directory / "take.mkv"}}).error().message,
+              testing::AllOf(testing::HasSubstr("take.mkv"), testing::HasSubstr("RGB-D"),
+                             testing::Not(testing::HasSubstr("matroska"))));
+}
+
 TEST(ImageSourceTest, RgbdDepthIsPairedWithTheNearestColor) {
   const TemporaryDirectory directory;
   ASSERT_TRUE(write_file(directory / "depth.txt",

@@ -71,7 +71,10 @@ def test_rebroadcasts_only_what_was_on_air(cluster):
     wait_until(lambda: cluster.watch_stage("--stage", "encore").get("point_count", 0) > 200)
     assert not (cluster.directory / "data/rebroadcast").exists()
     refused = cluster.run_command("replay", "broadcast", "--stage", "main", "--to", "second", check=False)
-    assert "its own --name" in refused.stderr
+    assert "its own --name" in refused.stderr and refused.stdout == ""
+    refused = cluster.run_command("replay", "broadcast", "--stage", "main", "--to", "second", "--name", "unissued", check=False)
+    assert "unissued" in refused.stderr and refused.stdout == ""
+    assert "Broadcasting" in broadcast.stdout.readline()
     assert "second" not in cluster.run_command("stage", "list").stdout
     broadcast.send_signal(signal.SIGINT)
     assert broadcast.wait(30) == 0

@@ -152,6 +152,34 @@ def test_opengl_viewer_draws_a_closed_surface_where_it_belongs(prefix, cluster, 
     assert all(red > 200 and blue < 80 for red, _, blue in interior)
 
 
+def test_c_rig_outlasts_a_jump_of_its_cameras_clock(prefix, cluster, rig, tmp_path):
+    rig.terminate()
+    rig.wait(30)
+    source_path, library_path = tmp_path / "clock.c", tmp_path / "clock.so"
+    source_path.write_text(
+        """#include <stdint.h>
+        #include <time.h>
+        int64_t voxcast_get_time_us(void) {
+          static int call_count;
+          struct timespec now;
+          clock_gettime(CLOCK_BOOTTIME, &now);
+          const int64_t jump_us = ++call_count == 11 ? 1LL << 32 : call_count == 21 ? -(1LL << 32) : 0;
+          return now.tv_sec * 1000000LL + now.tv_nsec / 1000 + jump_us;
+        }"""
+    )
+    run_program("clang-19", "-shared", "-fPIC", source_path, "-o", library_path)
+    command = [prefix / "examples/example_rig", cluster.config_path, "camera-1"]
+    environment = {**os.environ, "LD_PRELOAD": str(library_path)}
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as driver:
+        try:
+            refusals = (line for line in driver.stderr if "dropped an image" in line)
+            assert "capture_time_us" in next(refusals) and "capture_time_us" in next(refusals)
+            cluster.wait_until_playing("--stage", "studio")
+            assert driver.poll() is None
+        finally:
+            driver.terminate()
+
+
 def test_c_rig_reaches_a_viewer_at_its_calibrated_position(cluster, rig, tmp_path):
     ply_path = tmp_path / "flag.ply"
     wait_until(lambda: cluster.watch_stage("--stage", "studio", "--ply", ply_path).get("point_count", 0) > 0)

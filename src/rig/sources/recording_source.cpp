@@ -7,6 +7,7 @@
 #include <set>
 
 #include <fmt/core.h>
+#include <boost/algorithm/string/predicate.hpp>
 
 #include "formats/rgbd_sequence.h"
 #include "rig/sources/recording.h"
@@ -92,6 +93,12 @@ class RecordingSource : public ImageSource {
   std::map<std::size_t, Load> loads_;  // By frame index. Last, since the loads use other members.
 };
 
+bool has_unknown_extension(const std::filesystem::path& input) {
+  std::error_code ignored_error;
+  return std::filesystem::is_regular_file(input, ignored_error) &&
+         !boost::iequals(input.extension().string(), ".ply");
+}
+
 Status check_positive(std::string_view name, double value) {
   if (value > 0 && std::isfinite(value)) return {};
   return make_error(ErrorCode::InvalidInput, fmt::format("{} {} must be positive", name, value));
@@ -108,6 +115,13 @@ Result<std::unique_ptr<ImageSource>> open_recording_source(const RecordingOption
   VOXCAST_RETURN_IF_ERROR(check_positive("frame_rate_hz", options.frame_rate_hz));
   const bool is_rgbd = options.inputs.size() == 1 && is_rgbd_directory(options.inputs.front());
   auto recording = is_rgbd ? open_rgbd_recording(options) : open_ply_recording(options);
+  if (!recording && std::ranges::any_of(options.inputs, has_unknown_extension)) {
+    return make_error(
+        recording.error().code,
+        recording.error().message +
+            "; a recording is PLY files, a directory of them, or a directory of RGB-D "
+            "images. `voxcast decode` converts a .vxc file to PLY files");
+  }
   VOXCAST_RETURN_IF_ERROR(recording);
   return make_recording_source(*std::move(recording));
 }
