@@ -1,6 +1,8 @@
 #include "cli/replay_actions.h"
 
 #include <fmt/chrono.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include "control/json_types.h"
 #include "control/membership_json.h"
@@ -189,6 +191,8 @@ Status run_replay_export(ArchiveReader& reader, const ReplayOptions& options) {
 Status run_replay_broadcast(ArchiveReader& reader, const ReplayOptions& options) {
   const Result<ReplayRange> range = select_one_range(reader, options);
   VOXCAST_RETURN_IF_ERROR(range);
+  // The rig logs before it starts, and standard output has only the result.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("rebroadcast"));
   RebroadcastOptions rebroadcast = options.rebroadcast;
   const StageName& target = rebroadcast.target_stage;
   rebroadcast.handle_start = [&] {
