@@ -127,7 +127,6 @@ void ArchiveNode::start_recording(const StageName& stage) {
   if (recording.subscriber) return;
   MediaCallbacks callbacks{.handle_layer =
                                [&recording](TimePoint, const SharedLayer& layer) {
-                                 if (layer->tile_id != 0) return;
                                  recording.record_capture(layer->frame_id.capture_time);
                                  recording.cutter.add_layer(layer);
                                },

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "archive/segment.h"
+#include <map>
+
+#include "archive/tiled_frame.h"
 #include "codec/frame_units.h"
 
 namespace voxcast {
@@ -18,12 +20,27 @@ class FormSelector {
   DecodedSlices top_rung_{};  // Of the same frame.
 };
 
+// The same for frames with tiles. A decoder keeps only the references of the previous frame's
+// tiles.
+class TiledFormSelector {
+ public:
+  // A tile of which fewer than two layers decode is omitted.
+  TiledFrame select_forms(const TiledFrame& frame, Form preferred_form = Form::Delta);
+
+ private:
+  FormSelector base_selector_;
+  std::map<StreamId, FormSelector> tile_selectors_;
+};
+
+// Returns the layers of tile that decode without a reference, or none if those are fewer than two.
+ArchivedFrame select_key_forms(const ArchivedFrame& tile);
+
 // Returns the shortest distance between two frames of one stream, at most segment_duration.
 Duration find_min_frame_distance(const Segment& segment);
 
 // Returns segment as the archive stores it: in delta form wherever possible, except for the first
 // frame after off-air or missing ones. The on-air part then decodes alone, and a reader can insert
-// the frames of a supplement.
+// the frames of a supplement. A tile without a frame is in key form.
 Segment select_stored_forms(Segment segment);
 
 }  // namespace voxcast

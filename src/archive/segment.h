@@ -30,7 +30,12 @@ struct Segment {
   // The first capture under each command that was in force, in ascending order of command_id. Empty
   // in the initial state, and in the recordings of earlier releases.
   std::vector<StageStamp> stamps{};
+  // The frames of all tile streams, with at least two layers, by capture time and then stream id.
+  // Read them with join_tiles(). A spool may hold tiles without any frame.
+  std::vector<ArchivedFrame> tiles{};
 
+  // Tiles alone cannot be displayed.
+  bool has_base_media() const { return !frames.empty() || !audio_packets.empty(); }
   bool is_off_air(ClusterTime capture_time) const {
     return std::ranges::binary_search(off_air_times, capture_time);
   }
@@ -45,13 +50,16 @@ void add_stamp(std::vector<StageStamp>& stamps, const StageStamp& stamp);
 
 // XXH3 of the frame's bytes in a segment file.
 std::uint64_t compute_frame_hash(const ArchivedFrame& frame);
-FrameRecord make_frame_record(const ArchivedFrame& frame, std::uint64_t hash);
+// Returns the records of segment.frames, as a report of segment has them.
+std::vector<FrameRecord> make_frame_records(const Segment& segment);
+std::vector<TileRecord> make_tile_records(const Segment& segment);
 
 struct SerializedSegment {
   SegmentRecord record;
   std::string contents;
   std::uint64_t audio_slots = 0;
   std::vector<StageStamp> stamps{};
+  std::vector<TileRecord> tiles{};
 };
 
 SerializedSegment serialize_segment(const Segment& segment);

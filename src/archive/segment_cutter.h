@@ -30,8 +30,11 @@ class SegmentCutter {
   }
   // Returns the frame that a cut would now give for capture_time; empty if there is none.
   ArchivedFrame get_frame(ClusterTime capture_time) const;
+  // The same for a tile.
+  ArchivedFrame get_tile(const FrameId& frame_id) const;
   std::optional<IntervalIndex> get_first_open_interval() const;
-  // Both return the segments of the intervals up to and including last_index.
+  // Both return the segments of the intervals up to and including last_index. The first omits
+  // those that have only tiles.
   std::vector<Segment> cut_segments(IntervalIndex last_index);
   std::vector<Segment> cut_segments_with_both_forms(IntervalIndex last_index);
 
@@ -39,6 +42,7 @@ class SegmentCutter {
   using LayerSlots = std::array<SharedLayer, max_layer_count>;
   struct OpenInterval {
     std::map<ClusterTime, std::map<StreamId, LayerSlots>> frames;
+    std::map<std::pair<ClusterTime, StreamId>, LayerSlots> tiles;
     std::map<std::pair<ClusterTime, std::uint32_t>, AudioPacket> audio_packets;
     std::set<ClusterTime> off_air_times;
     std::vector<StageStamp> stamps;

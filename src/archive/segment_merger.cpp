@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "archive/form_selector.h"
+#include "archive/segment_cutter.h"
 #include "archive/segment_summary.h"
 
 namespace voxcast {
@@ -47,13 +48,40 @@ void add_missing_frames(Segment& segment, const Segment& supplement) {
     std::ranges::move(select_stored_forms(std::move(part)).frames,
                       std::back_inserter(segment.frames));
   };
-  for (ArchivedFrame& frame : std::exchange(segment.frames, {})) {
-    const bool decodes_alone = FormSelector().select_forms(frame).size() == frame.size();
-    if (decodes_alone) append_frames_before(get_capture_time(frame) - tolerance);
-    start_time = get_capture_time(frame) + tolerance + 1us;
-    segment.frames.push_back(std::move(frame));
+  const std::vector<TiledFrame> own_frames = join_tiles(segment);
+  segment.frames.clear();
+  for (const TiledFrame& frame : own_frames) {
+    const bool decodes_alone =
+        TiledFormSelector().select_forms(frame).count_layers() == frame.count_layers();
+    if (decodes_alone) append_frames_before(get_capture_time(frame.layers) - tolerance);
+    start_time = get_capture_time(frame.layers) + tolerance + 1us;
+    segment.frames.push_back(frame.layers);
   }
   append_frames_before(ClusterTime::max());
+}
+
+// Adds the tiles that belong to no frame of segment so far, in key form.
+void add_frameless_tiles(Segment& segment, const Segment& supplement) {
+  Segment joined{.frames = segment.frames, .tiles = supplement.tiles};
+  for (const std::vector<std::size_t>& indexes : list_tile_indexes(joined)) {
+    for (const std::size_t index : indexes) joined.tiles[index].clear();
+  }
+  std::set<FrameId> own_ids;
+  for (const ArchivedFrame& tile : segment.tiles) own_ids.insert(tile[0]->frame_id);
+  for (const ArchivedFrame& tile : joined.tiles) {
+    if (!tile.empty() && !own_ids.contains(tile[0]->frame_id))
+      segment.tiles.push_back(select_key_forms(tile));
+  }
+  std::erase(segment.tiles, ArchivedFrame());
+  sort_tiles(segment.tiles);
+}
+
+std::vector<ArchivedFrame> merge_tiles(std::span<const Segment> recordings) {
+  const SegmentKey& key = recordings.front().key;
+  SegmentCutter cutter(key.stage);
+  for (const Segment& recording : recordings) cutter.add_segment({.tiles = recording.tiles});
+  std::vector<Segment> segments = cutter.cut_segments_with_both_forms(key.interval_index);
+  return segments.empty() ? std::vector<ArchivedFrame>() : std::move(segments.back().tiles);
 }
 
 void add_missing_audio(Segment& segment, const Segment& supplement) {
@@ -72,7 +100,7 @@ void add_missing_audio(Segment& segment, const Segment& supplement) {
 }  // namespace
 
 Segment merge_segments(std::span<const Segment> recordings, Duration frame_interval) {
-  Segment merged{.key = recordings.front().key};
+  Segment merged{.key = recordings.front().key, .tiles = merge_tiles(recordings)};
   FormSelector selector;
   for (const auto& [time, frames] :
        group_frames(recordings, get_capture_time_tolerance(frame_interval))) {
@@ -118,6 +146,7 @@ Segment merge_supplement(const Segment& segment, Segment supplement) {
 
 Segment add_missing_media(Segment segment, const Segment& supplement) {
   const std::vector<ClusterTime> own_times = segment.list_capture_times();
+  add_frameless_tiles(segment, supplement);
   add_missing_frames(segment, supplement);
   add_missing_audio(segment, supplement);
   for (const StageStamp& stamp : supplement.stamps) add_stamp(segment.stamps, stamp);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "core/identity.h"
@@ -44,12 +45,25 @@ struct SegmentId {
 
 struct FrameRecord {
   ClusterTime capture_time;
-  std::uint64_t hash = 0;  // From compute_frame_hash().
+  // From compute_frame_hash(). With tiles, the XXH3 of that hash and those of the tiles.
+  std::uint64_t hash = 0;
+  // With tiles, the two counts differ by the most layers that any part of the stage lacks, and
+  // layer_count is 1 if a part has no tile.
   std::uint8_t layer_count = 0;
   std::uint8_t full_layer_count = 0;
   bool operator==(const FrameRecord&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.capture_time, self.hash, self.layer_count, self.full_layer_count);
+  }
+};
+
+struct TileRecord {
+  ClusterTime capture_time;
+  std::uint64_t stream_id = 0;
+  std::uint8_t layer_count = 0;
+  auto get_key() const { return std::pair(capture_time, stream_id); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.capture_time, self.stream_id, self.layer_count);
   }
 };
 

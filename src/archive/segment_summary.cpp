@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "archive/tiled_frame.h"
+
 namespace voxcast {
 namespace {
 
@@ -51,8 +53,18 @@ bool SegmentSummary::contains_recording(const SegmentSummary& other, Duration fr
     return index < record.frames.size() &&
            record.frames[index].layer_count >= std::min<int>(frame.layer_count, layer_limit);
   };
+  const auto contains_tile = [&](const TileRecord& tile) {
+    const auto own = std::ranges::lower_bound(tiles, tile.get_key(), {}, &TileRecord::get_key);
+    if (own != tiles.end() && own->get_key() == tile.get_key() &&
+        own->layer_count >= std::min<int>(tile.layer_count, layer_limit))
+      return true;
+    const std::size_t index = find_frame_index(record.frames, tile.capture_time, frame_interval);
+    return index < record.frames.size() && record.frames[index].layer_count > 1 &&
+           record.frames[index].layer_count == record.frames[index].full_layer_count;
+  };
   return (other.audio_slots & ~audio_slots) == 0 &&
-         std::ranges::all_of(other.record.frames, contains_frame);
+         std::ranges::all_of(other.record.frames, contains_frame) &&
+         std::ranges::all_of(other.tiles, contains_tile);
 }
 
 void SegmentSummary::add_recording(const SegmentSummary& other, Duration frame_interval) {
@@ -66,10 +78,15 @@ void SegmentSummary::add_recording(const SegmentSummary& other, Duration frame_i
 }
 
 SegmentSummary summarize_segment(const Segment& segment) {
-  SegmentSummary summary{{.key = segment.key}, segment.compute_audio_slots()};
-  for (const ArchivedFrame& frame : segment.frames)
-    summary.record.frames.push_back(make_frame_record(frame, 0));
+  SegmentSummary summary{
+      {.key = segment.key}, segment.compute_audio_slots(), false, make_tile_records(segment)};
+  std::ranges::transform(join_tiles(segment), std::back_inserter(summary.record.frames),
+                         describe_frame);
   return summary;
+}
+
+SegmentSummary summarize_segment(const SerializedSegment& segment) {
+  return {segment.record, segment.audio_slots, false, segment.tiles};
 }
 
 }  // namespace voxcast

@@ -8,8 +8,9 @@
 // own.
 namespace voxcast {
 
-// The supplements of an interval have consecutive numbers from 1.
-inline constexpr int max_supplement_count = 8;
+// The supplements of an interval have consecutive numbers from 1. A stage with tiles has many
+// spools, which may return one by one.
+inline constexpr int max_supplement_count = 31;
 
 // The suffix is a control character, which no stage's name can contain. Number 0 gives base_stage.
 inline StageName get_supplement_stage(const StageName& base_stage, int number) {

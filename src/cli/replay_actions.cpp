@@ -55,6 +55,8 @@ void print_result_with_loss(const ReplayOptions& options, Json json, std::string
                             const std::vector<IntervalRange>& gaps, const MediaLoss& loss) {
   json.update({{"missing_frame_count", loss.missing_frame_count},
                {"partial_frame_count", loss.partial_frame_count},
+               {"missing_tile_frame_count", loss.missing_tile_frame_count},
+               {"missing_tiles", make_gap_list(loss.missing_tile_ranges)},
                {"missing_audio_packet_count", loss.missing_audio_packet_count},
                {"dropouts", make_gap_list(loss.dropouts)},
                {"gaps", make_gap_list(gaps)}});
@@ -64,6 +66,9 @@ void print_result_with_loss(const ReplayOptions& options, Json json, std::string
   if (!loss.dropouts.empty()) text += ", and has " + describe_dropouts(loss.dropouts);
   if (loss.partial_frame_count > 0)
     text += fmt::format("\nThe recording lacks layers of {} frames", loss.partial_frame_count);
+  if (loss.missing_tile_frame_count > 0)
+    text +=
+        ", and " + describe_missing_tiles(loss.missing_tile_frame_count, loss.missing_tile_ranges);
   if (loss.missing_audio_packet_count > 0)
     text += fmt::format("\nThe recording lacks {:.2f} s of sound",
                         to_seconds(loss.missing_audio_packet_count * audio_packet_duration));

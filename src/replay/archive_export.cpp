@@ -243,14 +243,15 @@ class Exporter {
         VOXCAST_RETURN_IF_ERROR(writer->write_audio(packet));
         ++summary_.audio_packet_count;
       }
-      FormSelector selector;
-      for (const ArchivedFrame& frame : segment.frames) {
-        if (!is_selected(segment, get_capture_time(frame))) continue;
+      TiledFormSelector selector;
+      for (const TiledFrame& frame : join_tiles(segment)) {
+        if (!is_selected(segment, get_capture_time(frame.layers))) continue;
         // In an earlier release's segment, the first on-air frame may refer to an off-air one.
-        const ArchivedFrame layers =
+        const TiledFrame written =
             segment.off_air_times.empty() ? frame : selector.select_forms(frame);
-        if (!layers.empty()) VOXCAST_RETURN_IF_ERROR(writer->write_frame(layers));
-        summary_.reduced_frame_count += layers.size() < frame.size();
+        if (!written.layers.empty())
+          VOXCAST_RETURN_IF_ERROR(writer->write_frame(written.layers, written.tiles));
+        summary_.reduced_frame_count += written.count_layers() < frame.count_layers();
         ++summary_.frame_count;
       }
       return {};
@@ -312,16 +313,16 @@ class Exporter {
     ParallelFrameDecoder decoder;
     VOXCAST_RETURN_IF_ERROR(visit_segments([&](const Segment& segment) -> Status {
       // The frames before the last selected one are its references.
-      std::span<const ArchivedFrame> frames = segment.frames;
-      while (!frames.empty() && !is_selected(segment, get_capture_time(frames.back())))
-        frames = frames.first(frames.size() - 1);
-      for (const ArchivedFrame& frame : frames) {
-        const bool is_written = is_selected(segment, get_capture_time(frame));
+      std::vector<TiledFrame> frames = join_tiles(segment);
+      while (!frames.empty() && !is_selected(segment, get_capture_time(frames.back().layers)))
+        frames.pop_back();
+      for (const TiledFrame& frame : frames) {
+        const bool is_written = is_selected(segment, get_capture_time(frame.layers));
         const auto write_frame = [&, is_written, index = summary_.frame_count](
                                      const Status& status, const PointCloud& points) {
           return status && is_written ? writer->write_frame(index, points) : status;
         };
-        VOXCAST_RETURN_IF_ERROR(decoder.add_frame(frame, write_frame));
+        VOXCAST_RETURN_IF_ERROR(decoder.add_frame(frame.layers, write_frame, frame.tiles));
         summary_.frame_count += is_written;
       }
       return {};

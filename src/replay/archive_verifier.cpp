@@ -9,6 +9,7 @@
 #include "archive/replication/archive_peers.h"
 #include "archive/storage/sealed_file.h"
 #include "archive/supplement.h"
+#include "archive/tiled_frame.h"
 #include "codec/frame_decoder.h"
 #include "control/membership_json.h"
 #include "protocol/field_serialization.h"
@@ -122,13 +123,13 @@ Status verify_frames(const FetchedSegment& fetched) {
   const auto& [key, record, segment, completed_segment] = fetched;
   VOXCAST_RETURN_IF_ERROR(record);
   VOXCAST_RETURN_IF_ERROR(segment);
-  if (!std::ranges::equal(segment->frames, record->frames, {}, compute_frame_hash,
+  if (!std::ranges::equal(make_frame_records(*segment), record->frames, {}, &FrameRecord::hash,
                           &FrameRecord::hash)) {
     return make_error(ErrorCode::Corrupt, "the frames do not have their reported hashes");
   }
   FrameDecoder decoder;
   PointCloud points;
-  for (const ArchivedFrame& frame : completed_segment.frames)
+  for (const TiledFrame& frame : join_tiles(completed_segment))
     VOXCAST_RETURN_IF_ERROR(decoder.decode(make_frame_units(frame, Form::Delta), points));
   return {};
 }

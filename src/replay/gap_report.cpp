@@ -42,6 +42,11 @@ std::string describe_dropouts(const std::vector<IntervalRange>& dropouts) {
   return fmt::format("dropouts ({})", describe_ranges(dropouts));
 }
 
+std::string describe_missing_tiles(std::uint64_t frame_count,
+                                   const std::vector<IntervalRange>& ranges) {
+  return fmt::format("a tile in {} frames ({})", frame_count, describe_ranges(ranges));
+}
+
 void MissingFrameCounter::add_frame(ClusterTime capture_time) {
   if (!first_time_) first_time_ = last_time_ = capture_time;
   if (capture_time <= last_time_) return;

@@ -10,6 +10,9 @@ namespace voxcast {
 std::string describe_gaps(const std::vector<IntervalRange>& gaps);
 // Such as "dropouts (2 s at 20:15:03 UTC)". See MediaLoss.
 std::string describe_dropouts(const std::vector<IntervalRange>& dropouts);
+// Such as "a tile in 9 frames (2 s at 20:15:03 UTC)".
+std::string describe_missing_tiles(std::uint64_t frame_count,
+                                   const std::vector<IntervalRange>& ranges);
 
 // The captures that are absent between two consecutive ones.
 struct MissingRun {

@@ -1,6 +1,7 @@
 #include "replay/media_loss.h"
 
 #include "archive/coverage_index.h"
+#include "archive/tiled_frame.h"
 
 namespace voxcast {
 namespace {
@@ -59,6 +60,8 @@ void MediaLoss::add_loss(const MediaLoss& other) {
   partial_frame_count += other.partial_frame_count;
   missing_audio_packet_count += other.missing_audio_packet_count;
   dropouts.insert(dropouts.end(), other.dropouts.begin(), other.dropouts.end());
+  missing_tile_frame_count += other.missing_tile_frame_count;
+  std::ranges::copy(other.missing_tile_ranges, std::back_inserter(missing_tile_ranges));
 }
 
 MediaLossCounter::MediaLossCounter(ArchiveReader& reader, const ReplayRange& range,
@@ -85,8 +88,8 @@ MediaLossCounter::MediaLossCounter(ArchiveReader& reader, const ReplayRange& ran
 }
 
 void MediaLossCounter::add_segment(const Segment& segment) {
-  for (const ArchivedFrame& frame : segment.frames) {
-    const ClusterTime time = get_capture_time(frame);
+  for (const TiledFrame& frame : join_tiles(segment)) {
+    const ClusterTime time = get_capture_time(frame.layers);
     if (!last_frame_time_) {
       first_frame_time_ = time;
       add_late_start(time);
@@ -96,7 +99,9 @@ void MediaLossCounter::add_segment(const Segment& segment) {
     if (is_omitted(segment, time)) {
       omitted_frame_times_.push_back(time);
     } else if (range_.contains_time(time)) {
-      loss_.partial_frame_count += frame.size() < frame[0]->full_layer_count;
+      const FrameRecord record = describe_frame(frame);
+      loss_.partial_frame_count += record.layer_count < record.full_layer_count;
+      if (lacks_tile(frame)) add_missing_tile(segment.key);
     }
   }
   for (const AudioPacket& packet : segment.audio_packets) {
@@ -112,6 +117,14 @@ void MediaLossCounter::add_segment(const Segment& segment) {
     if (!first_included_audio_time_ && !is_last_audio_omitted_) first_included_audio_time_ = time;
     add_silence(previous_time, time, was_omitted, is_last_audio_omitted_);
   }
+}
+
+void MediaLossCounter::add_missing_tile(const SegmentKey& key) {
+  ++loss_.missing_tile_frame_count;
+  std::vector<IntervalRange>& ranges = loss_.missing_tile_ranges;
+  if (ranges.empty() || ranges.back().last_interval_index + 1 < key.interval_index)
+    ranges.push_back({key.stage, key.interval_index});
+  ranges.back().last_interval_index = key.interval_index;
 }
 
 void MediaLossCounter::add_silence(ClusterTime previous_time, ClusterTime next_time,

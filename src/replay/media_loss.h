@@ -13,6 +13,9 @@ struct MediaLoss {
   std::uint64_t missing_audio_packet_count = 0;
   // The intervals in which half or more of the frames of one second are missing.
   std::vector<IntervalRange> dropouts;
+  // Of the partial frames, those in which a part of the stage has no tile; and their intervals.
+  std::uint64_t missing_tile_frame_count = 0;
+  std::vector<IntervalRange> missing_tile_ranges;
 
   void add_loss(const MediaLoss& other);
 };
@@ -38,6 +41,7 @@ class MediaLossCounter {
   bool is_frame_omitted(ClusterTime capture_time) const {
     return std::ranges::binary_search(omitted_frame_times_, capture_time);
   }
+  void add_missing_tile(const SegmentKey& key);
   // Counts the audio packets that were expected between the two times.
   void add_silence(ClusterTime previous_time, ClusterTime next_time, bool is_previous_omitted,
                    bool is_next_omitted);

@@ -44,7 +44,10 @@ void extend_settings_to_segment(const Segment& segment, StageRecord& stage) {
     stage.frame_rate_hz = frame_rate_hz;
   auto& [width_m, depth_m, height_m] = stage.volume_m;
   height_m = max_volume_length_m;
-  for (const ArchivedFrame& frame : segment.frames) {
+  // The base stream of a stage with tiles may have larger voxels than they.
+  std::vector<ArchivedFrame> frames = segment.tiles;
+  frames.insert(frames.end(), segment.frames.begin(), segment.frames.end());
+  for (const ArchivedFrame& frame : frames) {
     const Result<VoxelGrid> grid =
         read_voxel_grid(make_frame_unit(*frame[0], 0, Form::Key).payload);
     if (!grid) continue;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "archive/archive_routes.h"
+#include "archive/tiled_frame.h"
 #include "codec/frame_decoder.h"
 #include "rig/sources/point_cloud_image.h"
 
@@ -75,14 +76,16 @@ SegmentPlayer::DecodedSegment SegmentPlayer::decode_segment(Segment segment, dou
   std::map<ClusterTime, Result<RigImage>> images;
   FrameDecoder decoder;
   PointCloud points;
-  for (const ArchivedFrame& frame : std::exchange(segment.frames, {})) {
-    const ClusterTime frame_time = get_capture_time(frame);
+  for (const TiledFrame& frame : join_tiles(segment)) {
+    const ClusterTime frame_time = get_capture_time(frame.layers);
     const Status status = decoder.decode(make_frame_units(frame, Form::Delta), points);
     // An off-air frame is decoded only as the reference of the next one.
     if (segment.is_off_air(frame_time)) points.clear();
     images.emplace(frame_time,
                    status ? Result(make_point_cloud_image(points, voxel_size_m)) : status.error());
   }
+  segment.frames.clear();
+  segment.tiles.clear();
   return {std::move(segment), std::move(images)};
 }
 

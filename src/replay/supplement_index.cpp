@@ -1,13 +1,14 @@
 #include "replay/supplement_index.h"
 
 #include "archive/segment_merger.h"
+#include "archive/tiled_frame.h"
 
 namespace voxcast {
 namespace {
 
 std::size_t count_layers(const Segment& segment) {
   std::size_t count = 0;
-  for (const ArchivedFrame& frame : segment.frames) count += frame.size();
+  for (const TiledFrame& frame : join_tiles(segment)) count += frame.count_layers();
   return count;
 }
 
@@ -53,10 +54,10 @@ Result<std::vector<FrameRecord>> SupplementIndex::list_added_frames(ArchiveReade
     if (!*reported) return {};
     Segment segment = **reported;
     VOXCAST_RETURN_IF_ERROR(complete_segment(reader, segment));
-    for (const ArchivedFrame& frame : segment.frames) {
-      if (!std::ranges::binary_search((*reported)->frames, get_capture_time(frame), {},
+    for (const FrameRecord& frame : make_frame_records(segment)) {
+      if (!std::ranges::binary_search((*reported)->frames, frame.capture_time, {},
                                       get_capture_time))
-        records.push_back(make_frame_record(frame, compute_frame_hash(frame)));
+        records.push_back(frame);
     }
     return {};
   }));

@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "archive/form_selector.h"
 #include "archive/report_feed.h"
 #include "archive/segment_summary.h"
 #include "archive/show.h"
@@ -26,6 +27,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::string contents = serialize_segment(*segment).contents;
     if (serialize_segment(*parse_segment(contents)).contents != contents) std::abort();
     std::ignore = parse_spool_log(segment->key, make_log_record(contents));
+    if (segment->tiles.empty()) return 0;
+    if (make_frame_records(*segment) != serialize_segment(*segment).record.frames) std::abort();
+    if (!parse_segment(serialize_segment(select_stored_forms(*segment)).contents)) std::abort();
   }
   return 0;
 }

@@ -1,6 +1,7 @@
 #include "replay/archive_reader.h"
 
 #include <csignal>
+#include <fstream>
 #include <future>
 
 #include <gmock/gmock.h>
@@ -8,12 +9,14 @@
 #include "archive/archive_routes.h"
 #include "archive/spool/spool.h"
 #include "archive/storage/archive_names.h"
+#include "archive/test_tiles.h"
 #include "archive/virtual_archive.h"
 #include "audio/opus_codec.h"
 #include "cluster/outbound/gateway_routes.h"
 #include "codec/frame_encoder.h"
 #include "control/control_routes.h"
 #include "control/log/test_stage_log.h"
+#include "formats/vxc_file.h"
 #include "node/provisioning.h"
 #include "operator/stage_route_stub.h"
 #include "replay/archive_export.h"
@@ -279,6 +282,54 @@ TEST_F(ArchiveReaderTest, ASecondWithoutAnyCopyIsAGapOfTheExport) {
   EXPECT_TRUE(summary->gaps == (Ranges{{stage, 1, 1}}));
   EXPECT_THAT(verify_shows()->failures,
               testing::ElementsAre(HasSubstr("no archive node has a copy")));
+}
+
+TEST_F(ArchiveReaderTest, VerifyAndExportDecodeTilesAndNameTheMissingOnes) {
+  TiledStage tiled_stage;
+  for (IntervalIndex index = 0; index < 3; ++index) {
+    const auto is_kept = [&](int frame_index, const EncodedLayer& layer) {
+      return index != 1 || frame_index < 6 || layer.tile_id != 2;
+    };
+    record_second(10, [&](Segment& segment) {
+      segment = tiled_stage.capture_second({stage, index}, is_kept).cut_segments(index).at(0);
+    });
+  }
+  const auto verification = verify_shows();
+  ASSERT_TRUE(verification) << verification.error().message;
+  EXPECT_THAT(verification->failures, testing::IsEmpty());
+  const auto summary = export_show("show.vxc", false);
+  ASSERT_TRUE(summary) << summary.error().message;
+  for (const MediaLoss& loss : std::initializer_list<MediaLoss>{*verification, *summary}) {
+    EXPECT_EQ(loss.partial_frame_count, 4U);
+    EXPECT_EQ(loss.missing_tile_frame_count, 4U);
+    EXPECT_TRUE(loss.missing_tile_ranges == (Ranges{{stage, 1, 1}}));
+  }
+
+  std::ifstream file(directory.get_path() / "show.vxc", std::ios::binary);
+  Result<VxcReader> reader = VxcReader::open(file);
+  Segment exported;
+  for (VxcRecord record; !std::holds_alternative<VxcEnd>(record = *reader->read_record());) {
+    const auto* frame = std::get_if<VxcTiledFrame>(&record);
+    if (frame == nullptr) continue;
+    exported.frames.push_back(frame->layers);
+    std::ranges::copy(frame->tiles, std::back_inserter(exported.tiles));
+  }
+  EXPECT_EQ(tiled_stage.decode_segment(exported), "################....##########");
+
+  ASSERT_TRUE(export_show("frames", false, {.from_s = 0.5, .duration_s = 0.1}));
+  constexpr std::uintmax_t point_size = 15;
+  EXPECT_NEAR(std::filesystem::directory_iterator(directory.get_path() / "frames")->file_size(),
+              point_size * tiled_stage.get_voxel_count(), 400);
+}
+
+TEST_F(ArchiveReaderTest, VerifyFindsATileThatDoesNotDecode) {
+  record_second(10, [](Segment& segment) {
+    segment = TiledStage().capture_second({stage, 0}).cut_segments(0).at(0);
+    EncodedLayer layer = *segment.tiles[1][1];
+    layer.slices[0].key_payload.back() ^= 1;
+    segment.tiles[1][1] = std::make_shared<const EncodedLayer>(layer);
+  });
+  EXPECT_THAT(verify_shows()->failures, testing::ElementsAre(HasSubstr("tile 2")));
 }
 
 TEST_F(ArchiveReaderTest, AGapBecomesSilenceInAWavFile) {

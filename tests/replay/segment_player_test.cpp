@@ -7,6 +7,7 @@
 #include <gtest/gtest.h>
 
 #include "archive/archive_routes.h"
+#include "archive/test_tiles.h"
 #include "audio/opus_codec.h"
 #include "codec/frame_decoder.h"
 #include "codec/frame_encoder.h"
@@ -66,6 +67,21 @@ TEST(SegmentPlayer, SendsSoundWithTheFramesOfItsLead) {
   block.fill(1);
   EXPECT_EQ(player.read_block(time, block), static_cast<bool>(player.read_image(time)));
   EXPECT_EQ(block, AudioBlock());
+}
+
+TEST(SegmentPlayer, PlaysTheVoxelsOfAllTiles) {
+  TiledStage stage;
+  Segment segment = stage.capture_second({"main", 7}).cut_segments(7).at(0);
+  segment.audio_packets.clear();
+  SegmentPlayer player(unit_grid.voxel_size);
+  ASSERT_TRUE(player.add_segment(segment));
+  player.close_queue();
+  std::size_t sample_count = 0;
+  for (IntervalIndex index = 1000; sample_count == 0 && !player.is_finished(); ++index) {
+    std::this_thread::sleep_for(1ms);
+    sample_count = player.read_image(get_interval_start(index) + 500ms)->depths.size();
+  }
+  EXPECT_EQ(sample_count, stage.get_voxel_count());
 }
 
 TEST(SegmentPlayer, QueuesMoreThanTheTimeoutOfARead) {

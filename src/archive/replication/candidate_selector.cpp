@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "archive/archive_routes.h"
+#include "archive/segment_cutter.h"
 #include "archive/segment_merger.h"
 #include "archive/supplement.h"
 #include "protocol/field_serialization.h"
@@ -22,6 +23,8 @@ constexpr Duration initial_spool_read_timeout = 20s;
 constexpr Duration max_spool_read_timeout = 160s;
 // A selection remains if this node never sees its report. Without it, a release is only later.
 constexpr std::size_t max_selection_count = 4096;
+// Bounds the memory of a backfill: the spools of 20 tiles hold about 70 MB for each interval.
+constexpr int max_tile_fetch_count = 4;
 
 }  // namespace
 
@@ -71,6 +74,10 @@ Task<Result<SegmentId>> CandidateSelector::select_segment(SegmentKey key) {
                     "lost, run `voxcast node remove {0}`",
                     *survey.unresponsive_source_name, key.interval_index));
   }
+  const auto has_base_media = [](const Offer& offer) { return offer.summary.has_base_media(); };
+  if (!survey.offers.empty() && !is_supplement_stage(key.stage) &&
+      std::ranges::none_of(survey.offers, has_base_media))
+    co_return discard_frameless_tiles(key, survey);
   std::vector<Offer> needed_offers;
   for (const Offer& offer : survey.offers) {
     const auto contains_offer = [&](const Offer& other) {
@@ -81,10 +88,24 @@ Task<Result<SegmentId>> CandidateSelector::select_segment(SegmentKey key) {
   if (needed_offers.size() == 1 && needed_offers[0].node.role == Role::Archive)
     co_return record_selection(needed_offers[0].summary, survey.offers);
   // A spool without further frames still has the key forms that follow another stream's frame.
-  std::erase_if(needed_offers, [](const Offer& offer) { return offer.node.role == Role::Encoder; });
-  std::ranges::copy_if(survey.offers, std::back_inserter(needed_offers),
-                       [](const Offer& offer) { return offer.node.role == Role::Encoder; });
-  co_return co_await merge_offers(key, std::move(needed_offers));
+  const auto is_base_spool = [&](const Offer& offer) {
+    return offer.node.role == Role::Encoder && has_base_media(offer);
+  };
+  std::erase_if(needed_offers, is_base_spool);
+  std::ranges::copy_if(survey.offers, std::back_inserter(needed_offers), is_base_spool);
+  co_return co_await merge_offers(key, std::move(needed_offers), std::move(survey.offers));
+}
+
+// Tiles cannot be displayed without the base stream, and reporting them would hide a gap.
+Error CandidateSelector::discard_frameless_tiles(const SegmentKey& key, const Survey& survey) {
+  const bool has_every_answer = survey.spool_answer_count == spools_.get_encoders().size();
+  for (const Offer& offer : survey.offers) {
+    if (has_every_answer && offer.node.role == Role::Encoder)
+      spools_.release_segment(offer.node, key);
+  }
+  return make_error(
+      has_every_answer ? ErrorCode::NotFound : ErrorCode::Unavailable,
+      fmt::format("the spools that answer hold only tiles of interval {}", key.interval_index));
 }
 
 SegmentId CandidateSelector::record_selection(const SegmentSummary& selected,
@@ -152,6 +173,7 @@ Task<CandidateSelector::Survey> CandidateSelector::survey_nodes(SegmentKey key,
     const auto summary = parse_fields<std::optional<SegmentSummary>>(answers[index]);
     if (summary && summary->has_value()) survey.offers.push_back({node, **summary});
     if (summary && node.role == Role::Archive) ++survey.holder_answer_count;
+    if (summary && node.role == Role::Encoder) ++survey.spool_answer_count;
     if (!summary && node.role == Role::Encoder && spools_.may_hold_stage(node.name, key.stage))
       survey.unresponsive_source_name = node.name;
   }
@@ -159,55 +181,101 @@ Task<CandidateSelector::Survey> CandidateSelector::survey_nodes(SegmentKey key,
 }
 
 // An unresponsive encoder is not awaited if the others show that it was not the only source of
-// anything.
+// anything, or that the stage had tiles: a report names the frames that lack one.
 bool CandidateSelector::should_wait_for_source(const SegmentKey& key,
                                                const std::vector<Offer>& offers) const {
   const Duration frame_interval = get_frame_interval(key.stage);
   SegmentSummary recorded{{key}}, spooled{{key}};
   for (const auto& [node, summary] : offers)
     (node.role == Role::Archive ? recorded : spooled).add_recording(summary, frame_interval);
-  const bool was_subscribed = recorded.is_continuous(frame_interval) ||
-                              ((!spooled.record.frames.empty() || spooled.audio_slots != 0) &&
-                               recorded.contains_recording(spooled, frame_interval, 1));
+  const bool has_tiles =
+      std::ranges::any_of(offers, [](const Offer& offer) { return !offer.summary.tiles.empty(); });
+  const bool was_subscribed =
+      recorded.is_continuous(frame_interval) ||
+      (spooled.has_base_media() && recorded.contains_recording(spooled, frame_interval, 1));
   const bool has_primary_spool =
       spooled.is_continuous(frame_interval) &&
-      std::ranges::any_of(spooled.record.frames,
-                          [](const FrameRecord& frame) { return frame.layer_count > 1; });
+      (has_tiles || std::ranges::any_of(spooled.record.frames, [](const FrameRecord& frame) {
+         return frame.layer_count > 1;
+       }));
   return !was_subscribed && !has_primary_spool;
 }
 
-Task<Result<SegmentId>> CandidateSelector::merge_offers(SegmentKey key, std::vector<Offer> offers) {
-  std::vector<Segment> recordings;
-  for (const Offer& offer : offers) {
-    const Result<std::string> contents = co_await fetch_offer(offer);
-    Result<Segment> segment = contents ? parse_segment(*contents) : contents.error();
-    if (!segment) co_return make_error(ErrorCode::Unavailable, segment.error().message);
-    if (segment->key == key) recordings.push_back(std::move(*segment));
-  }
-  if (recordings.empty()) {
+Task<Result<SegmentId>> CandidateSelector::merge_offers(SegmentKey key, std::vector<Offer> offers,
+                                                        std::vector<Offer> all_offers) {
+  const Result<std::vector<Segment>> recordings = co_await fetch_offers(key, offers);
+  VOXCAST_CO_RETURN_IF_ERROR(recordings);
+  if (recordings->empty()) {
     co_return make_error(ErrorCode::NotFound,
                          fmt::format("no node has a recording of interval {}", key.interval_index));
   }
   SerializedSegment merged =
-      serialize_segment(merge_segments(recordings, get_frame_interval(key.stage)));
+      serialize_segment(merge_segments(*recordings, get_frame_interval(key.stage)));
   // Without a spool's key forms, an inserted frame cuts the delta forms after it off their
   // reference.
   const auto& [best_node, best] = offers[0];
   if (best_node.role == Role::Archive && merged.record.count_layers() < best.record.count_layers())
-    co_return record_selection(best, offers);
-  const SegmentId id = record_selection({merged.record, merged.audio_slots}, offers);
+    co_return record_selection(best, all_offers);
+  const SegmentId id = record_selection(summarize_segment(merged), all_offers);
   replica_.add_candidate(std::move(merged));
   co_return id;
 }
 
-Task<Result<std::string>> CandidateSelector::fetch_offer(Offer offer) {
+Task<Result<Segment>> CandidateSelector::read_supplement(NodeRecord encoder, SegmentKey key,
+                                                         SegmentSummary reported) {
+  Result<Segment> segment = co_await fetch_offer({encoder, {{key}}});
+  if (!segment || segment->tiles.empty()) co_return segment;
+  Survey survey = co_await survey_nodes(key, spools_.get_encoders(), {1, survey_timeout});
+  std::erase_if(survey.offers, [&](const Offer& offer) {
+    return offer.node.role != Role::Encoder || offer.node.name == encoder.name ||
+           offer.summary.tiles.empty() ||
+           reported.contains_recording(offer.summary, get_frame_interval(key.stage));
+  });
+  const Result<std::vector<Segment>> others = co_await fetch_offers(key, survey.offers);
+  VOXCAST_CO_RETURN_IF_ERROR(others);
+  SegmentCutter cutter(key.stage);
+  cutter.add_segment(*segment);
+  for (const Segment& other : *others) cutter.add_segment({.tiles = other.tiles});
+  std::vector<Segment> segments = cutter.cut_segments_with_both_forms(key.interval_index);
+  co_return segments.empty() ? std::move(*segment) : std::move(segments.back());
+}
+
+// Fetches all at once. The result has the order of offers.
+Task<Result<std::vector<Segment>>> CandidateSelector::fetch_offers(SegmentKey key,
+                                                                   std::vector<Offer> offers) {
+  const bool has_tiles =
+      std::ranges::any_of(offers, [](const Offer& offer) { return !offer.summary.tiles.empty(); });
+  if (has_tiles && tile_fetch_count_ == max_tile_fetch_count) {
+    co_return make_error(
+        ErrorCode::Unavailable,
+        fmt::format("the tiles of {} other intervals are being fetched", max_tile_fetch_count));
+  }
+  std::vector<Task<Result<Segment>>> fetches;
+  fetches.reserve(offers.size());
+  for (const Offer& offer : offers) fetches.push_back(fetch_offer(offer));
+  tile_fetch_count_ += has_tiles;
+  std::vector<Result<Segment>> segments = co_await gather_results(timer_, std::move(fetches));
+  tile_fetch_count_ -= has_tiles;
+  std::vector<Segment> recordings;
+  for (Result<Segment>& segment : segments) {
+    if (!segment) co_return make_error(ErrorCode::Unavailable, segment.error().message);
+    if (segment->key == key) recordings.push_back(std::move(*segment));
+  }
+  co_return recordings;
+}
+
+Task<Result<Segment>> CandidateSelector::fetch_offer(Offer offer) {
   const SegmentId id = offer.summary.record.get_id();
+  Result<std::string> contents = std::string();
   if (offer.node.role == Role::Archive) {
-    co_return co_await peers_.call_peer(
+    contents = co_await peers_.call_peer(
         offer.node,
         {archive_routes::read_segment, serialize_fields(id), archive_routes::transfer_timeout});
+  } else {
+    contents = co_await read_spooled_segment(offer.node, id.key);
   }
-  co_return co_await read_spooled_segment(offer.node, id.key);
+  VOXCAST_CO_RETURN_IF_ERROR(contents);
+  co_return parse_segment(*contents);
 }
 
 Task<Result<std::string>> CandidateSelector::read_spooled_segment(NodeRecord encoder,

@@ -29,7 +29,11 @@ class CandidateSelector {
   void handle_commit(const SegmentId& id);
 
   Duration get_frame_interval(const StageName& stage) const;
-  Task<Result<std::string>> read_spooled_segment(NodeRecord encoder, SegmentKey key);
+  // Returns the encoder's recording in both forms. If that has tiles, the result also has those of
+  // each other spool that answers and that holds more than reported, so that one supplement serves
+  // them all.
+  Task<Result<Segment>> read_supplement(NodeRecord encoder, SegmentKey key,
+                                        SegmentSummary reported);
 
  private:
   struct Offer {
@@ -39,6 +43,7 @@ class CandidateSelector {
   struct Survey {
     std::vector<Offer> offers;  // The holders' in rank order, then the spools'.
     std::size_t holder_answer_count = 0;
+    std::size_t spool_answer_count = 0;
     std::optional<NodeName> unresponsive_source_name;
   };
   // The encoders whose recordings of an interval the segment with this hash contains.
@@ -50,8 +55,13 @@ class CandidateSelector {
   SegmentId record_selection(const SegmentSummary& selected, const std::vector<Offer>& offers);
   Task<Survey> survey_nodes(SegmentKey key, std::vector<NodeRecord> encoders, Quorum quorum);
   bool should_wait_for_source(const SegmentKey& key, const std::vector<Offer>& offers) const;
-  Task<Result<SegmentId>> merge_offers(SegmentKey key, std::vector<Offer> offers);
-  Task<Result<std::string>> fetch_offer(Offer offer);
+  // Merges offers, which contain all_offers.
+  Task<Result<SegmentId>> merge_offers(SegmentKey key, std::vector<Offer> offers,
+                                       std::vector<Offer> all_offers);
+  Error discard_frameless_tiles(const SegmentKey& key, const Survey& survey);
+  Task<Result<std::vector<Segment>>> fetch_offers(SegmentKey key, std::vector<Offer> offers);
+  Task<Result<Segment>> fetch_offer(Offer offer);
+  Task<Result<std::string>> read_spooled_segment(NodeRecord encoder, SegmentKey key);
 
   SegmentReplica& replica_;
   ArchivePeers& peers_;
@@ -61,6 +71,7 @@ class CandidateSelector {
   std::map<SegmentKey, Selection> selections_;
   std::map<SegmentKey, std::uint64_t> committed_hashes_;
   std::map<SegmentKey, Duration> spool_read_timeouts_;  // Of the intervals whose read has failed.
+  int tile_fetch_count_ = 0;  // The running calls of fetch_offers() for many spools.
 };
 
 }  // namespace voxcast

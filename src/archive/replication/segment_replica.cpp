@@ -12,24 +12,23 @@ namespace voxcast {
 
 void SegmentReplica::add_candidate(SerializedSegment segment) {
   handle_stamps_(segment.record.key.stage, segment.stamps);
-  candidates_[segment.record.key] = {segment.record,
-                                     std::make_shared<std::string>(std::move(segment.contents)),
-                                     segment.audio_slots};
+  candidates_[segment.record.key] = {summarize_segment(segment),
+                                     std::make_shared<std::string>(std::move(segment.contents))};
 }
 
 Task<Status> SegmentReplica::save_candidate(SegmentKey key) {
   const auto candidate = candidates_.find(key);
   if (candidate == candidates_.end()) co_return Status();
-  const SegmentId id = candidate->second.record.get_id();
+  const SegmentId id = candidate->second.summary.record.get_id();
   VOXCAST_CO_RETURN_IF_ERROR(co_await store_.write_segment(id, candidate->second.contents));
   // A merged candidate may have replaced it during the write.
-  if (candidates_.contains(key) && candidates_[key].record.hash == id.hash) candidates_.erase(key);
+  if (candidates_.contains(key) && candidates_[key].summary.record.hash == id.hash)
+    candidates_.erase(key);
   co_return Status();
 }
 
 Task<Result<std::optional<SegmentSummary>>> SegmentReplica::find_candidate(SegmentKey key) {
-  if (candidates_.contains(key))
-    co_return std::optional(SegmentSummary{candidates_[key].record, candidates_[key].audio_slots});
+  if (candidates_.contains(key)) co_return std::optional(candidates_[key].summary);
   if (const auto committed = co_await store_.read_commit_record(key))
     co_return std::optional(SegmentSummary{.record = *committed, .is_committed = true});
 
@@ -70,7 +69,7 @@ Task<Status> SegmentReplica::repair_segment(SegmentId id) {
 
 Task<Result<SharedContents>> SegmentReplica::read_segment(SegmentId id) {
   const auto candidate = candidates_.find(id.key);
-  if (candidate != candidates_.end() && candidate->second.record.hash == id.hash)
+  if (candidate != candidates_.end() && candidate->second.summary.record.hash == id.hash)
     co_return candidate->second.contents;
   Result<SharedContents> contents = co_await store_.read_segment(id.key, id.hash);
   // Only the manifest may say that a segment does not exist.
@@ -80,8 +79,8 @@ Task<Result<SharedContents>> SegmentReplica::read_segment(SegmentId id) {
 
 Task<Result<SegmentRecord>> SegmentReplica::read_record(SegmentId id) {
   const auto candidate = candidates_.find(id.key);
-  if (candidate != candidates_.end() && candidate->second.record.hash == id.hash)
-    co_return candidate->second.record;
+  if (candidate != candidates_.end() && candidate->second.summary.record.hash == id.hash)
+    co_return candidate->second.summary.record;
   const Result<SegmentRecord> committed = co_await store_.read_commit_record(id.key);
   if (committed && committed->hash == id.hash) co_return committed;
   const Result<SegmentSummary> summary = co_await summarize_file(id);
@@ -121,8 +120,7 @@ Task<Result<SegmentSummary>> SegmentReplica::summarize_file(SegmentId id) {
   VOXCAST_CO_RETURN_IF_ERROR(segment);
   handle_stamps_(segment->key.stage, segment->stamps);
   const SerializedSegment serialized = serialize_segment(*segment);
-  if (serialized.record.get_id() == id)
-    co_return SegmentSummary{serialized.record, serialized.audio_slots};
+  if (serialized.record.get_id() == id) co_return summarize_segment(serialized);
   co_return make_error(
       ErrorCode::Corrupt,
       fmt::format("the file of interval {} holds another segment", id.key.interval_index));

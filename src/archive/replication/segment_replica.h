@@ -48,9 +48,8 @@ class SegmentReplica {
 
  private:
   struct Candidate {
-    SegmentRecord record;
+    SegmentSummary summary;
     SharedContents contents;
-    std::uint64_t audio_slots = 0;
   };
 
   Task<Result<SegmentSummary>> summarize_file(SegmentId id);

@@ -66,13 +66,15 @@ Task<Status> Backfiller::supplement_interval(NodeRecord encoder, SegmentKey key)
       co_await spools_.call_spool(encoder, {spool_routes::find_segment, serialize_fields(key)}));
   VOXCAST_CO_RETURN_IF_ERROR(spooled);
   if (!spooled->has_value()) co_return Status();
+  SegmentSummary reported;
   for (int number = 0; number <= max_supplement_count; ++number) {
-    const Result<SegmentId> id = co_await find_or_commit_supplement(encoder, key, number);
+    const Result<SegmentId> id = co_await find_or_commit_supplement(encoder, key, number, reported);
     VOXCAST_CO_RETURN_IF_ERROR(id);
     const Result<SegmentSummary> stored = co_await replica_.fetch_summary(*id);
     VOXCAST_CO_RETURN_IF_ERROR(stored);
     if (stored->contains_recording(**spooled, selector_.get_frame_interval(key.stage)))
       co_return co_await replica_.confirm_commit(*id);
+    if (number == 0) reported = *stored;
   }
   co_return make_error(ErrorCode::Conflict,
                        fmt::format("interval {} already has max_supplement_count {} supplements",
@@ -80,7 +82,7 @@ Task<Status> Backfiller::supplement_interval(NodeRecord encoder, SegmentKey key)
 }
 
 Task<Result<SegmentId>> Backfiller::find_or_commit_supplement(NodeRecord encoder, SegmentKey key,
-                                                              int number) {
+                                                              int number, SegmentSummary reported) {
   const SegmentKey supplement_key{get_supplement_stage(key.stage, number), key.interval_index};
   while (true) {
     const auto entry = co_await manifest_.read_entry(supplement_key);
@@ -92,8 +94,7 @@ Task<Result<SegmentId>> Backfiller::find_or_commit_supplement(NodeRecord encoder
     }
     if (number == 0)
       co_return make_error(ErrorCode::Conflict, "the manifest entry was removed during a backfill");
-    const Result<std::string> contents = co_await selector_.read_spooled_segment(encoder, key);
-    Result<Segment> segment = contents ? parse_segment(*contents) : contents.error();
+    Result<Segment> segment = co_await selector_.read_supplement(encoder, key, reported);
     VOXCAST_CO_RETURN_IF_ERROR(segment);
     segment->key = supplement_key;
     VOXCAST_CO_RETURN_IF_ERROR(co_await committer_.commit_supplement(serialize_segment(*segment)));

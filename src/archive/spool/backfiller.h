@@ -31,8 +31,9 @@ class Backfiller {
   // Succeeds once the reported segment or a supplement contains the encoder's recording.
   Task<Status> supplement_interval(NodeRecord encoder, SegmentKey key);
   // Returns the reported segment with this supplement number. Commits the encoder's if there is
-  // none.
-  Task<Result<SegmentId>> find_or_commit_supplement(NodeRecord encoder, SegmentKey key, int number);
+  // none. reported is the summary of number 0.
+  Task<Result<SegmentId>> find_or_commit_supplement(NodeRecord encoder, SegmentKey key, int number,
+                                                    SegmentSummary reported);
 
   Manifest& manifest_;
   ManifestMonitor& monitor_;

@@ -1,10 +1,12 @@
 #include "archive/spool/spool.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <fmt/core.h>
 
 #include "archive/storage/archive_names.h"
+#include "archive/tiled_frame.h"
 #include "cluster/http_call.h"
 #include "protocol/field_serialization.h"
 
@@ -46,8 +48,8 @@ std::optional<SegmentKey> parse_spool_name(std::string_view name) {
 
 std::size_t count_payload_bytes(const Segment& segment) {
   std::size_t size = segment.audio_packets.size() * max_audio_payload_size;
-  for (const ArchivedFrame& frame : segment.frames) {
-    for (const SharedLayer& layer : frame) {
+  for (const auto* frames : {&segment.frames, &segment.tiles}) {
+    for (const SharedLayer& layer : *frames | std::views::join) {
       for (const EncodedSlice& slice : layer->slices) {
         for (const Form form : all_forms) size += slice.get_payload(form).size();
       }
@@ -96,11 +98,15 @@ void Spool::record_media(TimePoint now, RecordedMedia media) {
     return cutter.add_audio(
         record.audio_packets.emplace_back(std::get<AudioPacket>(media.content)));
   cutter.add_layer(*layer);
-  std::erase_if(record.frames, [&](const ArchivedFrame& frame) {
-    return get_capture_time(frame) == capture_time;
+  const FrameId& frame_id = (*layer)->frame_id;
+  const bool is_tile = (*layer)->tile_id != 0;
+  std::vector<ArchivedFrame>& frames = is_tile ? record.tiles : record.frames;
+  std::erase_if(frames, [&](const ArchivedFrame& frame) {
+    return is_tile ? frame[0]->frame_id == frame_id : get_capture_time(frame) == capture_time;
   });
-  if (ArchivedFrame frame = cutter.get_frame(capture_time); !frame.empty())
-    record.frames.push_back(std::move(frame));
+  ArchivedFrame frame = is_tile ? cutter.get_tile(frame_id) : cutter.get_frame(capture_time);
+  if (!frame.empty()) frames.push_back(std::move(frame));
+  sort_tiles(record.tiles);
   if ((*layer)->layer_index + 1 == (*layer)->layer_count) log_.start_flush();
 }
 
@@ -326,7 +332,7 @@ void Spool::reopen_recovered_segments(TimePoint now) {
     const auto& [stage, index] = segment.key;
     SegmentCutter& cutter = cutters_.try_emplace(stage, stage).first->second;
     newest_index = std::max(newest_index, index);
-    if (segment.frames.empty() && segment.audio_packets.empty()) {
+    if (!segment.has_base_media() && segment.tiles.empty()) {
       remove_files(segment.key);
     } else if (cutter.accepts_interval(index)) {
       cutter.add_segment(segment);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/tiled_frame.h"
 #include "control/log/stage_log.h"
 
 namespace voxcast {
@@ -13,15 +14,17 @@ constexpr Duration max_timestamp_distance = 50ms;
 // Describes the frames of segment that agree with the live stream, as a report must.
 std::vector<FrameRecord> describe_intact_frames(const Segment& segment,
                                                 const LiveStreamHashes& live_hashes) {
+  const auto differs_from_live = [&](const ArchivedFrame& layers) {
+    return std::ranges::any_of(
+        layers, [&](const SharedLayer& layer) { return live_hashes.differs_from(*layer); });
+  };
+  const std::vector<TiledFrame> frames = join_tiles(segment);
+  const std::vector<FrameRecord> all_records = make_frame_records(segment);
   std::vector<FrameRecord> records;
-  for (const ArchivedFrame& frame : segment.frames) {
-    if (std::ranges::any_of(
-            frame, [&](const SharedLayer& layer) { return live_hashes.differs_from(*layer); }))
-      continue;
-    records.push_back({.capture_time = frame.front()->frame_id.capture_time,
-                       .hash = compute_frame_hash(frame),
-                       .layer_count = static_cast<std::uint8_t>(frame.size()),
-                       .full_layer_count = frame.front()->full_layer_count});
+  for (std::size_t index = 0; index < frames.size(); ++index) {
+    if (!differs_from_live(frames[index].layers) &&
+        std::ranges::none_of(frames[index].tiles, differs_from_live))
+      records.push_back(all_records[index]);
   }
   return records;
 }
