@@ -106,6 +106,12 @@ CommandRunner add_ticket_command(CLI::App& command) {
   command
       .add_option("--seats", options->ticket.seat_count, "Devices that may watch at the same time")
       ->check(CLI::Range(1U, max_seat_count));
+  command
+      .add_option_function<double>(
+          "--max-mbps",
+          [options](double mbps) { options->ticket.max_kbps = convert_rate_cap(mbps); },
+          "Limit the detail of each of its viewers to this rate")
+      ->check(CLI::Range(0.001, max_rate_cap_mbps));
   command.add_flag("--crew", options->ticket.is_crew,
                    "Also admit to a stage in rehearsal or on hold");
   CLI::App* const revoke =

@@ -55,6 +55,7 @@ void ViewerClient::switch_stage(TimePoint now, const StageName& stage) {
   audio_fetcher_ = {};
   clock_.handle_stage_switch();
   last_playout_time_.reset();
+  playback_meter_.stop_counting();
   reconciler_.switch_stage(now, stage);
   update_sessions(now);
 }
@@ -109,6 +110,8 @@ void ViewerClient::record_playback(TimePoint now, const ScheduledFrame& frame) {
   update_state(now);
   playback_report_.layer_count = frame.layer_count;
   playback_report_.frame_age = playout_time - frame.local_capture_time;
+  playback_meter_.add_frame(now, {playout_time, playback_report_.frame_age, frame.layer_count,
+                                  statistics_.full_layer_count});
   send_playback_report(now);
 }
 
@@ -117,6 +120,7 @@ void ViewerClient::send_playback_report(TimePoint now) {
   if (!primary || now < next_playback_report_time_) return;
   playback_report_.is_late = statistics_.is_late;
   playback_report_.timing = playback_timer_.take_timing();
+  playback_report_.summary = playback_meter_.take_summary(primary->get_id());
   send_control_message(transport_, primary->get_id(), std::exchange(playback_report_, {}));
   next_playback_report_time_ = now + playback_report_interval;
 }
@@ -273,6 +277,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
     reconciler_.handle_denial(now, session, *denial);
   } else if (const auto response = parse_join_response(message)) {
     if (response->clock) add_clock_sample(now, session, *response->clock);
+    if (response->clock) playback_meter_.set_frame_interval(response->frame_interval);
     reconciler_.handle_response(now, session, *response);
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
     session.relay_name = relay_list->sender.name;
@@ -297,6 +302,12 @@ void ViewerClient::handle_pong(TimePoint now, RelaySession& session, const Clock
   // The relay may omit frames that would arrive too late.
   const Duration age = pong.status.frame_age + session.get_detector().get_min_round_trip_time() / 2;
   if (pong.status.frame_age > 0us && clock_.is_too_old(now, age)) record_arrival_age(now, age);
+  // Without frames there is no PlaybackReport.
+  if (now >= next_playback_report_time_ + playback_report_interval &&
+      playback_meter_.has_unsent_totals()) {
+    send_control_message(transport_, session.get_id(),
+                         playback_meter_.take_summary(session.get_id()));
+  }
   request_directory(session);
 }
 
@@ -367,6 +378,9 @@ void ViewerClient::update_state(TimePoint now) {
     state = now - *last_playout_time_ < interruption_threshold ? ViewerState::Playing
                                                                : ViewerState::Interrupted;
   }
+  playback_meter_.set_frames_expected(
+      now, statistics_.admission_time && (primary ? primary->get_status().is_media_allowed
+                                                  : statistics_.stage_state == StageState::Live));
   statistics_.is_late =
       (state == ViewerState::Connecting || state == ViewerState::Interrupted) &&
       now < late_arrival_time_ + lateness_report_delay &&

@@ -7,6 +7,7 @@
 #include "client/audio_delay.h"
 #include "client/audio_fetcher.h"
 #include "client/display_gate.h"
+#include "client/playback_meter.h"
 #include "client/playback_timer.h"
 #include "client/session/session_reconciler.h"
 #include "client/session/stage_state_forwarder.h"
@@ -134,6 +135,7 @@ class ViewerClient : public ConnectionHandler {
   TimePoint late_arrival_time_ = TimePoint::min();  // Of the last one, if it was too old.
   TimePoint timely_arrival_time_ = TimePoint::min();
   PlaybackReport playback_report_;
+  PlaybackMeter playback_meter_;
   PlaybackTimer playback_timer_{options_.seed};
   TimePoint next_playback_report_time_ = TimePoint::min();
 };

@@ -92,6 +92,7 @@ struct ClusterConfig {
   std::vector<StageRecord> stages;
   std::vector<NodeConfig> nodes;
   std::string ticket_audience;  // This venue's name in a ticket's claim aud.
+  int viewing_retention_days = 90;
 
   // Returns null if no node has this name.
   const NodeConfig* find_node(const NodeName& name) const;

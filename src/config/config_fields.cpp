@@ -1,6 +1,7 @@
 #include "config/config_fields.h"
 
 #include "codec/limits.h"
+#include "security/access_verifier.h"
 
 namespace voxcast {
 namespace {
@@ -84,6 +85,7 @@ void visit_cluster_fields(ConfigFieldVisitor& visitor, ClusterConfig& config) {
   visitor.visit_path("credentials_directory", config.credentials_directory);
   visitor.visit_path("data_directory", config.data_directory);
   visitor.visit_text("ticket_audience", config.ticket_audience, {});
+  visitor.visit_integer("viewing_retention_days", config.viewing_retention_days, {1, 3650});
 }
 
 void visit_stage_fields(ConfigFieldVisitor& visitor, StageRecord& stage) {
@@ -94,6 +96,7 @@ void visit_stage_fields(ConfigFieldVisitor& visitor, StageRecord& stage) {
   visitor.visit_numbers("volume_m", stage.volume_m, {0.1, 60});
   visitor.visit_number("voxel_size_m", stage.voxel_size_m, {0.001, 0.05});
   visitor.visit_number("base_layer_cap_mbps", stage.base_layer_cap_mbps, {0.25, 20});
+  visitor.visit_number("max_viewer_mbps", stage.max_viewer_mbps, {0, max_rate_cap_mbps});
   visitor.visit_integer("color_quality", stage.color_quality, {1, 100});
   std::vector<StagePriorityBox>& boxes = stage.priority_boxes;
   visitor.visit_table_array("priority_boxes", boxes.size(), max_priority_box_count,

@@ -88,6 +88,9 @@ class MediaSender {
   // Viewer mode: caps the mean wire rate of all media and repairs, at first infinite. Below
   // base_layer_mbps, up to two frames in three are skipped, evenly; audio continues.
   virtual void set_rate_limit(double /*rate_limit_mbps*/) {}
+  // Viewer mode: limits the rate as the viewer's bandwidth_limit_kbps does, so the base layer and
+  // audio are exempt. It also limits demand_mbps. 0 removes it.
+  virtual void set_rate_cap(double /*rate_cap_mbps*/) {}
   // Viewer mode: while set, the base layer of an uncongested stream waits for its detail, for up to
   // a frame interval, so that a frame takes one send instead of two.
   virtual void set_frame_batching(bool /*is_enabled*/) {}

@@ -142,7 +142,7 @@ void RoleHost::handle_membership_change() {
                membership.stages.size());
   connectivity_.set_membership(membership);
   update_role_membership();
-  if (handle_membership_) handle_membership_(membership);
+  for (const auto& handle_membership : membership_handlers_) handle_membership(membership);
 }
 
 // A relay without a membership has no timebase, so it admits no viewer.

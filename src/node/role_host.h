@@ -26,8 +26,8 @@ class RoleHost : private TimeStore {
   const Membership& get_membership() const { return follower_.get_membership(); }
   bool is_membership_confirmed() const { return follower_.is_confirmed(); }
   // handler is called after each change of the membership, during run_role().
-  void set_membership_handler(std::function<void(const Membership&)> handler) {
-    handle_membership_ = std::move(handler);
+  void add_membership_handler(std::function<void(const Membership&)> handler) {
+    membership_handlers_.push_back(std::move(handler));
   }
 
   // Writes a state file in the data directory, without waiting for the disk. A failed write is
@@ -36,14 +36,16 @@ class RoleHost : private TimeStore {
 
   // Runs the event loop until EventLoop::stop(), then until role has drained or stop() is called
   // again. The members of get_details, if given, are added to the node's status. Call it once.
+  // If given, is_flushed must also return true once role has drained.
   template <typename RoleLogic>
-  void run_role(RoleLogic& role, const NodeProcess::StatusProvider& get_details = {}) {
+  void run_role(RoleLogic& role, const NodeProcess::StatusProvider& get_details = {},
+                const std::function<bool()>& is_flushed = {}) {
     run_callbacks(
         {.handler = role,
          .timebase = role.get_timebase(),
          .set_membership = [&](TimePoint now) { role.set_membership(now, get_membership()); },
          .start_drain = [&](TimePoint now) { role.start_drain(now); },
-         .is_drained = [&] { return role.is_drained(); },
+         .is_drained = [&] { return role.is_drained() && (!is_flushed || is_flushed()); },
          .get_details = get_details});
   }
 
@@ -69,7 +71,7 @@ class RoleHost : private TimeStore {
   NodeProcess& process_;
   TimebaseOptions timebase_options_;
   const RoleCallbacks* role_ = nullptr;
-  std::function<void(const Membership&)> handle_membership_;
+  std::vector<std::function<void(const Membership&)>> membership_handlers_;
   bool is_draining_ = false;
   std::atomic<int> pending_time_write_count_ = 0;
   StateFileWriter file_writer_;  // A stalled disk must not stall the show.

@@ -25,14 +25,14 @@ struct FieldCodec<AudioPacket> {
 
 // A relay that has no such packet, or lacks CPU, does not answer.
 struct AudioRequest {
-  static constexpr MessageType type = MessageType{0x0e};
+  static constexpr MessageType type = MessageType::AudioRequest;
   ClusterTime first_capture_time;
   static auto get_fields(auto& self) { return std::tie(self.first_capture_time); }
 };
 
 // The oldest requested packets that fit one datagram, one for each capture time, in that order.
 struct AudioResponse {
-  static constexpr MessageType type = MessageType{0x0f};
+  static constexpr MessageType type = MessageType::AudioResponse;
   // Of the accepted JoinRequest. After a stage switch, it identifies the stage of the packets.
   std::uint32_t request_id = 0;
   std::vector<AudioPacket> packets;

@@ -23,7 +23,10 @@ enum class MessageType : std::uint8_t {
   AccessDenial = 0x0b,
   StageProofRequest = 0x0c,
   StageProof = 0x0d,
+  AudioRequest = 0x0e,
+  AudioResponse = 0x0f,
   // 0x10 and 0x11 are reserved.
+  PlaybackSummary = 0x12,
   TimebaseRequest = 0x20,
   TimebaseResponse = 0x21,
   SubscribeRequest = 0x22,

@@ -8,6 +8,7 @@
 #include "protocol/message_codec.h"
 #include "protocol/offset_range.h"
 #include "protocol/playback_timing.h"
+#include "protocol/playback_totals.h"
 
 // Control messages between a viewer and a relay. Each fits one datagram. The viewer repeats a
 // request until it is answered; the relay never retransmits, but sends a first admission twice.
@@ -216,9 +217,11 @@ struct JoinResponse {
   std::optional<RelayContact> redirect;
   std::optional<HandshakePass> pass;  // With resume_token.
   std::optional<DistanceRefusal> distance;
+  Duration frame_interval{};  // Of the stage. Zero in a refusal.
   static auto get_fields(auto& self) {
     return std::tie(self.request_id, self.result, self.stage, self.clock, self.status,
-                    self.resume_token, self.retry_delay, self.redirect, self.pass, self.distance);
+                    self.resume_token, self.retry_delay, self.redirect, self.pass, self.distance,
+                    self.frame_interval);
   }
 };
 
@@ -298,8 +301,8 @@ struct StageList {
   }
 };
 
-// What the viewer displayed since its last report, for the dashboard only. Sent about once a second
-// on the active session.
+// What the viewer displayed since its last report, for the dashboard and the viewing's record. Sent
+// about once a second on the active session.
 struct PlaybackReport {
   static constexpr MessageType type = MessageType::PlaybackReport;
   std::uint8_t layer_count = 0;               // Of the frame on screen.
@@ -307,8 +310,10 @@ struct PlaybackReport {
   std::uint16_t freeze_count = 0;             // Intervals over 100 ms without a new frame.
   bool is_late = false;                       // Frames arrive too old to be displayed.
   std::optional<PlaybackTiming> timing = {};  // Of the last timed frame.
+  PlaybackSummary summary = {};
   static auto get_fields(auto& self) {
-    return std::tie(self.layer_count, self.frame_age, self.freeze_count, self.is_late, self.timing);
+    return std::tie(self.layer_count, self.frame_age, self.freeze_count, self.is_late, self.timing,
+                    self.summary);
   }
 };
 

@@ -292,8 +292,10 @@ void RelayBackbone::propagate_state(TimePoint now) {
     StageSubscriber& subscriber = *stage.subscriber;
     publisher_.set_source_state(name, subscriber.get_source_state());
     configuration.provable_frame_ages.push_back(subscriber.get_provable_frame_age());
+    const StageRecord& record = *find_stage(*membership_, name);
     configuration.stages.push_back({stage.id, name, subscriber.get_stage_state(),
-                                    subscriber.get_source_state(), stage.base_layer_cap_mbps});
+                                    subscriber.get_source_state(), stage.base_layer_cap_mbps,
+                                    record.max_viewer_mbps, record.frame_rate_hz});
   }
   if (configuration == sent_configuration_) return;
   sent_configuration_ = std::move(configuration);

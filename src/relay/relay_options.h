@@ -1,11 +1,14 @@
 #pragma once
 
+#include <functional>
+
 #include "cluster/timebase.h"
 #include "relay/admission_options.h"
 
 namespace voxcast {
 
 class LogReplica;
+struct ViewingSnapshot;
 
 struct RelayOptions {
   NodeName name;
@@ -13,6 +16,8 @@ struct RelayOptions {
   TimebaseOptions timebase;
   std::uint64_t seed = 0;     // Should differ between runs: viewer identifiers derive from it.
   LogReplica* log = nullptr;  // Optional. It holds the revocations, and must outlive the relay.
+  // Optional. Each shard calls it on its own thread.
+  std::function<void(ViewingSnapshot)> handle_viewing_snapshot = {};
 };
 
 }  // namespace voxcast

@@ -26,6 +26,8 @@ struct ShardStage {
   StageStateVersion state;
   SourceState source_state = SourceState::Idle;
   double base_layer_cap_mbps = 0;
+  double max_viewer_mbps = 0;  // As in StageRecord, like the next.
+  double frame_rate_hz = 30;
   bool operator==(const ShardStage&) const = default;
 };
 

@@ -17,6 +17,7 @@ namespace voxcast {
 inline constexpr std::size_t max_token_size = 1024;
 inline constexpr std::size_t derived_secret_size = 16;
 inline constexpr std::uint32_t max_seat_count = 1'000'000;
+inline constexpr double max_rate_cap_mbps = 100'000;
 inline constexpr std::string_view any_stage = "*";
 
 // What a viewer may watch.
@@ -25,6 +26,7 @@ struct Ticket {
   std::vector<StageName> stages;  // May contain any_stage.
   bool is_crew = false;           // May watch a stage that is not live.
   std::uint32_t seat_count = 1;   // Concurrent viewers in the whole cluster.
+  std::uint32_t max_kbps = 0;     // As StageRecord::max_viewer_mbps.
   bool operator==(const Ticket&) const = default;
 
   bool allows_stage(std::string_view stage) const {
@@ -32,6 +34,13 @@ struct Ticket {
         stages, [stage](const StageName& name) { return name == stage || name == any_stage; });
   }
 };
+
+// Returns Ticket::max_kbps, which is 0 only if max_mbps is.
+constexpr std::uint32_t convert_rate_cap(double max_mbps) {
+  if (max_mbps <= 0) return 0;
+  return static_cast<std::uint32_t>(
+      std::clamp(1000 * max_mbps + 0.5, 1.0, 1000 * max_rate_cap_mbps));
+}
 
 struct ValidTicket {
   Ticket ticket;

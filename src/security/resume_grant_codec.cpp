@@ -27,6 +27,7 @@ Bytes serialize_resume_grant(const ResumeGrant& grant) {
   writer.write_varint(static_cast<std::uint64_t>(
       std::chrono::floor<std::chrono::seconds>(grant.ticket_expiry_unix_time).count()));
   writer.write_string(grant.home_relay);
+  writer.write_varint(grant.ticket.max_kbps);
   for (const std::uint32_t id : grant.show_ids) writer.write_varint(id);
   return payload;
 }
@@ -46,6 +47,7 @@ Result<ResumeGrant> parse_resume_grant(ByteSpan payload) {
     grant.ticket_expiry_unix_time =
         std::chrono::seconds(reader.read_varint<std::uint64_t>(max_unix_time_s));
   if (reader.get_remaining_size() > 0) grant.home_relay = reader.read_string();
+  if (reader.get_remaining_size() > 0) grant.ticket.max_kbps = reader.read_varint<std::uint32_t>();
   while (reader.get_remaining_size() > 0 && !reader.has_failed())
     grant.show_ids.push_back(reader.read_varint<std::uint32_t>());
   if (reader.has_failed())

@@ -65,10 +65,14 @@ TicketVerdict check_claims(const nlohmann::json& claims, const std::string& audi
     const double seat_count = claims.value("seats", 1.0);
     if (seat_count < 1 || seat_count > max_seat_count || seat_count != std::floor(seat_count))
       return TicketFault::Malformed;
+    const double max_mbps = claims.value("max_mbps", 0.0);
+    if (claims.contains("max_mbps") && (!claims["max_mbps"].is_number() || max_mbps <= 0))
+      return TicketFault::Malformed;
     Ticket ticket{.id = claims.at("jti").get<std::string>(),
                   .stages = claims.at("stages").get<std::vector<StageName>>(),
                   .is_crew = claims.value("crew", false),
-                  .seat_count = static_cast<std::uint32_t>(seat_count)};
+                  .seat_count = static_cast<std::uint32_t>(seat_count),
+                  .max_kbps = convert_rate_cap(max_mbps)};
     if (!check_ticket_fields(ticket)) return TicketFault::Malformed;
     if (!allows_audience(claims, audience)) return TicketFault::WrongAudience;
     const double now_s =
@@ -194,6 +198,7 @@ Result<std::string> issue_ticket(const std::string& private_key_pem, const Ticke
     object.add_claim("jti", id).add_claim("exp", expiry_time).add_claim("stages", ticket.stages);
     if (ticket.is_crew) object.add_claim("crew", true);
     if (ticket.seat_count != 1) object.add_claim("seats", ticket.seat_count);
+    if (ticket.max_kbps != 0) object.add_claim("max_mbps", ticket.max_kbps / 1000.0);
     if (!audience.empty()) object.add_claim("aud", audience);
     token = object.signature();
   } catch (const std::exception& exception) {

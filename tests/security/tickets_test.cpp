@@ -43,7 +43,7 @@ struct TicketsTest : testing::Test {
   TicketKeyPair keys = *create_ticket_key_pair();
   std::string secret = create_resume_secret();
   std::unique_ptr<AccessVerifier> verifier = *create_access_verifier(keys.public_key_pem, secret);
-  Ticket ticket{"order-7", {"main", "Bühne \"2\""}, true, 3};
+  Ticket ticket{"order-7", {"main", "Bühne \"2\""}, true, 3, 2345};
   ResumeGrant grant{ticket, 42, ClusterTime(123s), ClusterTime(124s), ClusterTime(125s)};
 };
 
@@ -74,7 +74,8 @@ TEST_F(TicketsTest, NamesTheFaultOfATicket) {
   for (const char* patch :
        {R"({"exp": null})", R"({"exp": "never"})", R"({"jti": null})", R"({"jti": ""})",
         R"({"stages": []})", R"({"stages": "main"})", R"({"crew": "false"})", R"({"seats": 0})",
-        R"({"seats": 1.5})", R"({"seats": 1e10})", R"({"aud": 1})"}) {
+        R"({"seats": 1.5})", R"({"seats": 1e10})", R"({"aud": 1})", R"({"max_mbps": 0})",
+        R"({"max_mbps": "5"})", R"({"max_mbps": true})"}) {
     EXPECT_EQ(find_fault(sign_patched_claims(patch)), TicketFault::Malformed) << patch;
   }
 }

@@ -40,6 +40,17 @@ void ViewerSender::set_rate_limit(double rate_limit_mbps) {
   limits_.allowance = to_bytes_per_second(rate_limit_mbps);
 }
 
+void ViewerSender::set_rate_cap(double rate_cap_mbps) {
+  rate_cap_ = rate_cap_mbps > 0 ? to_bytes_per_second(rate_cap_mbps) : unlimited_rate;
+  update_detail_limit();
+}
+
+void ViewerSender::update_detail_limit() {
+  const std::uint32_t limit_kbps = report_.bandwidth_limit_kbps;
+  limits_.detail_limit =
+      limit_kbps > 0 ? std::min(to_bytes_per_second(limit_kbps / 1000.0), rate_cap_) : rate_cap_;
+}
+
 MediaSenderStatus ViewerSender::get_status() const {
   MediaSenderStatus status = SenderBase::get_status();
   status.skipped_frame_count = skipped_frame_count_;
@@ -141,11 +152,9 @@ void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) 
     unit_selector_.reduce_frame(*report.reduced_frame);
   }
   level_selector_.set_max_point_count(report.max_point_count);
-  limits_.detail_limit = report.bandwidth_limit_kbps > 0
-                             ? to_bytes_per_second(report.bandwidth_limit_kbps / 1000.0)
-                             : unlimited_rate;
   limits_.other_stream_count = report.other_stream_count;
   report_ = report;
+  update_detail_limit();
 }
 
 void ViewerSender::handle_abandoned_layer(const AbandonedLayer& layer) {

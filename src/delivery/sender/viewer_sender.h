@@ -21,6 +21,7 @@ class ViewerSender final : public SenderBase {
                const MediaSenderOptions& options);
 
   void set_rate_limit(double rate_limit_mbps) override;
+  void set_rate_cap(double rate_cap_mbps) override;
   void set_frame_batching(bool is_enabled) override {
     merge_policy_.merges_large_frames = is_enabled;
   }
@@ -53,6 +54,7 @@ class ViewerSender final : public SenderBase {
   int get_target_layer_count(const StoredFrame& frame) const;
   void update_level(std::uint64_t frame_index);
   void divide_budget();
+  void update_detail_limit();
   void update_slice_limits(bool prefers_key_forms);
   void choose_slices(WaitingFrame& waiting);
   double get_selected_size() const;
@@ -67,6 +69,7 @@ class ViewerSender final : public SenderBase {
 
   ByteBudget budget_;
   RateLimits limits_;
+  double rate_cap_ = unlimited_rate;
   double max_content_rate_ = 0;  // That the viewer can decode, in wire bytes per second.
   double next_layer_rate_ = 0;   // See Demand.
   LevelSelector level_selector_;

@@ -4,6 +4,7 @@
 #include "control/remote_store.h"
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
+#include "node/roles/viewing_hosting.h"
 
 namespace voxcast {
 namespace {
@@ -50,7 +51,12 @@ Status run_archive_role(RoleHost& host) {
                     .signer = process.get_signer()});
   network.add_route(archive_routes::prefix, {Role::Archive, Role::Operator},
                     std::bind_front(&ArchiveNode::handle_request, &node));
-  host.run_role(node, [&](TimePoint) { return describe_archive(node.get_status(), disk); });
+  const auto viewings = serve_viewing_records(process);
+  host.run_role(node, [&](TimePoint) {
+    nlohmann::json description = describe_archive(node.get_status(), disk);
+    if (description["error"] == "") description["error"] = viewings->get_error();
+    return description;
+  });
   return {};
 }
 

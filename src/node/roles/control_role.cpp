@@ -12,6 +12,7 @@
 #include "node/enrollment/enrollment_service.h"
 #include "node/etcd/etcd_supervisor.h"
 #include "node/provisioning.h"
+#include "node/roles/viewing_hosting.h"
 #include "security/relay_issuer.h"
 #include "transport/resolver.h"
 
@@ -154,12 +155,13 @@ Status run_control_role(NodeProcess& process, bool forces_new_cluster) {
   network.add_route(gateway_routes::prefix,
                     {Role::Rig, Role::Encoder, Role::Archive, Role::Operator},
                     std::bind_front(&GatewayService::handle_request, &gateway));
+  const auto viewings = serve_viewing_records(process);
   process.serve_status([&](TimePoint) {
     Status status = config_status;
     if (status) status = supervisor.get_member_status();
     if (status) status = service.get_store_status();
     return nlohmann::json{{"is_ready", static_cast<bool>(status)},
-                          {"error", status ? "" : status.error().message}};
+                          {"error", status ? viewings->get_error() : status.error().message}};
   });
 
   EventLoop& loop = process.get_loop();

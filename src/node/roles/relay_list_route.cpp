@@ -33,7 +33,7 @@ void serve_relay_list(RoleHost& host) {
         response->body = format_relay_list(membership, region);
       };
   update_list(host.get_membership());
-  host.set_membership_handler(update_list);
+  host.add_membership_handler(update_list);
   host.get_process().get_network().add_web_route(
       "/relays.json", [response](TimePoint, const HttpRequest&, const HttpResponder& respond) {
         respond(*response);

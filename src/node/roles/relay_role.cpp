@@ -7,6 +7,7 @@
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
 #include "node/roles/threaded_relay.h"
+#include "node/roles/viewing_hosting.h"
 #include "node/status_group.h"
 #include "node/web_assets.h"
 #include "runtime/clock.h"
@@ -62,7 +63,7 @@ void serve_status_group(Network& network, TaskTimer& timer, TaskGroup& tasks) {
                     });
 }
 
-RelayOptions make_relay_options(RoleHost& host) {
+RelayOptions make_relay_options(RoleHost& host, ViewingUploadHost& viewings) {
   const NodeConfig& node = host.get_process().get_node();
   return {.name = node.name,
           .admission = {.egress_mbps = node.relay.egress_mbps,
@@ -73,7 +74,8 @@ RelayOptions make_relay_options(RoleHost& host) {
                         .lease_duration = node.relay.lease_duration_s * 1s},
           .timebase = host.get_timebase_options(),
           .seed = generate_run_seed(),
-          .log = &host.get_log_replica()};
+          .log = &host.get_log_replica(),
+          .handle_viewing_snapshot = viewings.make_snapshot_callback()};
 }
 
 }  // namespace
@@ -85,9 +87,10 @@ Status run_relay_role(RoleHost& host) {
   VOXCAST_RETURN_IF_ERROR(verifier);
   VOXCAST_RETURN_IF_ERROR(serve_browsers(process.get_network(), process.get_node()));
   serve_relay_list(host);
+  ViewingUploadHost viewings(host);
   ThreadedRelay relay(process.get_loop(), process.get_network(),
                       host.get_connectivity().get_transport(), **verifier,
-                      make_relay_options(host));
+                      make_relay_options(host, viewings));
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));
   RelayNode& node = relay.get_node();
   const TimePoint membership_deadline = get_monotonic_time() + membership_timeout;
@@ -96,13 +99,17 @@ Status run_relay_role(RoleHost& host) {
   TaskGroup tasks;
   serve_status_group(process.get_network(), timer, tasks);
   process.get_loop().add_state_machine(timer);
-  host.run_role(node, [&](TimePoint now) {
-    const RelayStatus status = node.get_status();
-    nlohmann::json description = describe_relay(status);
-    if (!status.has_started || (!host.is_membership_confirmed() && now < membership_deadline))
-      description["is_ready"] = false;
-    return description;
-  });
+  host.run_role(
+      node,
+      [&](TimePoint now) {
+        const RelayStatus status = node.get_status();
+        nlohmann::json description = describe_relay(status);
+        viewings.add_status(description);
+        if (!status.has_started || (!host.is_membership_confirmed() && now < membership_deadline))
+          description["is_ready"] = false;
+        return description;
+      },
+      [&] { return viewings.poll_last_uploads(); });
   process.get_loop().remove_state_machine(timer);
   return {};
 }

@@ -25,7 +25,7 @@ Result<std::shared_ptr<ImageSource>> open_stage_image_source(RoleHost& host, con
   for (const std::string& note : (*initial_source)->get_notes()) spdlog::info("{}", note);
   const auto source = std::make_shared<StageImageSource>(std::bind_front(open_image_source, rig),
                                                          initial_stage, std::move(*initial_source));
-  host.set_membership_handler([source, name = rig.stage](const Membership& membership) {
+  host.add_membership_handler([source, name = rig.stage](const Membership& membership) {
     if (const StageRecord* stage = find_stage(membership, name)) source->set_stage(*stage);
   });
   return std::shared_ptr<ImageSource>(source);

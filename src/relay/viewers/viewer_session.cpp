@@ -34,6 +34,12 @@ bool consume_allowance(TimePoint now, const MessageRateLimit& limit, TimePoint& 
   return true;
 }
 
+// Returns the lower of the two caps, or 0 if there is none.
+double compute_rate_cap_mbps(const ShardStage& stage, const Ticket& ticket) {
+  const auto [low_mbps, high_mbps] = std::minmax({stage.max_viewer_mbps, ticket.max_kbps / 1000.0});
+  return low_mbps > 0 ? low_mbps : high_mbps;
+}
+
 }  // namespace
 
 bool ViewerSession::admit_message(TimePoint now, MessageType type) {
@@ -76,6 +82,8 @@ bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining)
   status.is_source_idle = stage != nullptr && stage->source_state == SourceState::Idle;
   status.is_isolated = stage != nullptr && stage->source_state == SourceState::Isolated;
   status.is_draining = is_draining;
+  if (sender && stage != nullptr)
+    sender->set_rate_cap(compute_rate_cap_mbps(*stage, access.grant->ticket));
   if (sender)
     sender->set_earliest_capture_time(
         std::max(earliest_capture_time, get_first_allowed_time(stage)));

@@ -48,6 +48,9 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
       overload_(transport, fan_out_, sessions_, make_random(options, shard_index, "order")),
       handshake_policy_(transport, verifier, budget.get_claim_ledger(),
                         overload_.get_cpu_governor(), configuration_, options.name),
+      viewings_(configuration_, sessions_, shard_index,
+                make_random(options, shard_index, "viewings").draw_bits(),
+                options.handle_viewing_snapshot),
       report_{.shard_index = shard_index} {}
 
 void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
@@ -126,6 +129,7 @@ void ViewerShard::apply_configuration(TimePoint now, const ShardConfiguration& c
     if (!session.accepted_request_id) continue;
     const ShardStage* stage = find_stage_configuration(session.stage_id);
     if (session.apply_stage_state(stage, configuration.is_draining)) send_status(now, session);
+    viewings_.update_viewing(now, session);
     if (stage != nullptr || session.stage_id == 0) continue;
     session.removed_stage =
         std::ranges::find(previous.stages, session.stage_id, &ShardStage::id)->name;
@@ -169,6 +173,9 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     }
     report_.audiences.at(session.stage_id).freeze_count +=
         std::min(report->freeze_count, max_reported_freeze_count);
+    viewings_.add_summary(now, session, report->summary);
+  } else if (const auto summary = parse_message<PlaybackSummary>(message)) {
+    viewings_.add_summary(now, session, *summary);
   } else {
     handle_proof_message(now, session, message);
   }
@@ -215,7 +222,9 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
                                         const JoinRequest& request, JoinResult result) {
   JoinResponse response{.request_id = request.request_id, .result = result};
   if (!is_refusal(result)) {
-    response.stage = find_stage_configuration(session.stage_id)->name;
+    const ShardStage& stage = *find_stage_configuration(session.stage_id);
+    response.stage = stage.name;
+    response.frame_interval = from_seconds(1 / stage.frame_rate_hz);
     response.clock = make_clock_sample(now, session, request.send_time);
     response.status = make_status(now, session);
     if (session.sender) {
@@ -240,7 +249,7 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
   session.removed_stage.clear();
   session.accepted_request_id = request.request_id;
   if (request.is_standby) {
-    stop_stream(session);
+    stop_stream(now, session, ViewingEnd::Moved);
   } else {
     session.is_trial = request.is_trial;
     // The frames that a viewer missed in a failover must not displace the others' new frames.
@@ -254,6 +263,7 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
     overload_.apply_limits(session);
   }
   session.apply_stage_state(find_stage_configuration(stage_id), configuration_.is_draining);
+  viewings_.update_viewing(now, session);
 
   const AudienceStatus& reported = report_.audiences.at(stage_id);
   const bool raises_demand =
@@ -261,7 +271,8 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
   if (raises_demand) send_report(now);
 }
 
-void ViewerShard::stop_stream(ViewerSession& session) {
+void ViewerShard::stop_stream(TimePoint now, ViewerSession& session, ViewingEnd end) {
+  viewings_.end_viewing(now, session, end);
   fan_out_.stop_stream(session.connection);
   session.sender = nullptr;
   session.sender_status = {};
@@ -363,6 +374,7 @@ void ViewerShard::run_maintenance(TimePoint now) {
     check_access(now);
     update_seats(now);
   }
+  viewings_.take_due_snapshot(now);
   send_report(now);
   maintenance_time_ = now + maintenance_interval;
 }

@@ -10,6 +10,7 @@
 #include "relay/viewers/overload_controller.h"
 #include "relay/viewers/viewer_directory.h"
 #include "relay/viewers/viewer_session.h"
+#include "relay/viewers/viewing_recorder.h"
 
 namespace voxcast {
 
@@ -45,7 +46,7 @@ class ViewerShard : public ConnectionHandler {
                              JoinResult result);
   void attach_session(TimePoint now, ViewerSession& session, const JoinRequest& request,
                       StageId stage_id);
-  void stop_stream(ViewerSession& session);
+  void stop_stream(TimePoint now, ViewerSession& session, ViewingEnd end);
   void erase_session(TimePoint now, ConnectionId connection, SessionEnd end);
   const ShardStage* find_stage_configuration(StageId stage_id) const;
   void update_capture_offset(TimePoint now, StageId stage_id, Duration max_offset);
@@ -83,6 +84,7 @@ class ViewerShard : public ConnectionHandler {
   DeliveryMonitor delivery_monitor_;
   OverloadController overload_;
   HandshakePolicy handshake_policy_;
+  ViewingRecorder viewings_;
   int full_layer_count_ = 0;  // Of the last frame.
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint maintenance_time_ = no_timeout;

@@ -56,7 +56,7 @@ void ViewerShard::record_activity(TimePoint now, const ViewerSession& session) {
 
 void ViewerShard::release_session(TimePoint now, ViewerSession& session, SessionEnd end) {
   record_activity(now, session);
-  stop_stream(session);
+  stop_stream(now, session, get_viewing_end(session, end));
   budget_.release_session(now, std::exchange(session.access.reservation_id, 0), end);
 }
 
@@ -93,6 +93,7 @@ void ViewerShard::deny_session(TimePoint now, ViewerSession& session, JoinResult
   const ShardStage* stage = find_stage_configuration(std::exchange(session.stage_id, 0));
   session.denial = {cause, stage != nullptr ? stage->state.state : StageState::Ended};
   session.accepted_request_id.reset();
+  if (!session.sender && stage != nullptr) viewings_.add_standby_denial(now, session, *stage);
   release_session(now, session, SessionEnd::Closed);
   ++report_.sessions.unauthorized_count;
   send_control_message(transport_, session.connection, *session.denial);
