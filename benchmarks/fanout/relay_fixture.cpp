@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/topology.h"
 #include "node/roles/threaded_relay.h"
 #include "runtime/clock.h"
 #include "security/tickets.h"
@@ -14,7 +15,8 @@ struct IdlePipeline : StagePipeline {
 };
 
 Status serve_relay(const RelayFixtureOptions& options) {
-  const NodeRecord& record = options.membership.nodes.back();
+  const NodeRecord& record = options.name.empty() ? options.membership.nodes.back()
+                                                  : *find_node(options.membership, options.name);
   EventLoop loop;
   const auto network = Network::create(loop, {options.credentials, record.address});
   VOXCAST_RETURN_IF_ERROR(network);

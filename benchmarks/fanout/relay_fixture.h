@@ -15,6 +15,7 @@ struct RelayFixtureOptions {
   std::string ticket_public_key_pem;
   AdmissionOptions admission;
   int thread_count = 1;
+  NodeName name = {};  // If set, membership may have any nodes.
 };
 
 // The caller must not have other threads.
