@@ -1,5 +1,7 @@
 #include "archive/segment.h"
 
+#include <ranges>
+
 #include "archive/storage/sealed_file.h"
 #include "archive/tiled_frame.h"
 #include "formats/vxc_records.h"
@@ -92,6 +94,18 @@ std::uint64_t Segment::compute_audio_slots() const {
   return slots;
 }
 
+std::size_t count_payload_bytes(const Segment& segment) {
+  std::size_t size = segment.audio_packets.size() * max_audio_payload_size;
+  for (const auto* frames : {&segment.frames, &segment.tiles}) {
+    for (const SharedLayer& layer : *frames | std::views::join) {
+      for (const EncodedSlice& slice : layer->slices) {
+        for (const Form form : all_forms) size += slice.get_payload(form).size();
+      }
+    }
+  }
+  return size;
+}
+
 void add_stamp(std::vector<StageStamp>& stamps, const StageStamp& stamp) {
   if (stamp.command_id == 0) return;
   const auto known =
@@ -128,6 +142,7 @@ std::vector<TileRecord> make_tile_records(const Segment& segment) {
 SerializedSegment serialize_segment(const Segment& segment) {
   SegmentRecord record{.key = segment.key};
   Bytes body;
+  body.reserve(count_payload_bytes(segment) * 11 / 10);
   ByteWriter writer(body);
   FieldCodec<SegmentKey>::write_field(writer, segment.key);
   const std::vector<std::uint64_t> frame_hashes = append_frames(body, segment.frames);

@@ -45,6 +45,9 @@ struct Segment {
   std::uint64_t compute_audio_slots() const;
 };
 
+// Counts every form, and each audio packet at its largest size.
+std::size_t count_payload_bytes(const Segment& segment);
+
 // Keeps the earliest time of each command. Ignores a stamp whose command_id is 0.
 void add_stamp(std::vector<StageStamp>& stamps, const StageStamp& stamp);
 

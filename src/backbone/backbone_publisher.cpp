@@ -16,6 +16,8 @@ constexpr Duration expiry_check_interval = 500ms;
 // The relays with a fallback slot supply the others within this time, unless they cannot reach
 // them.
 constexpr Duration max_refusal_duration = 500ms;
+// About 0.3 ms of work. A root sends each frame of 20 tiles to eight children in 10 ms.
+constexpr int tile_senders_per_batch = 4;
 
 // Returns the earliest capture time that a subscriber may receive. One that has confirmed state
 // withholds off-air media from the audience itself.
@@ -142,14 +144,19 @@ void BackbonePublisher::handle_closed(TimePoint now, ConnectionId connection) {
 
 void BackbonePublisher::handle_timeout(TimePoint now) {
   if (now >= expiry_check_time_) close_expired_subscriptions(now);
-  if (now < send_time_) return;
-  send_time_ = no_timeout;
-  for (auto& [connection, subscription] : subscriptions_) {
-    for (const auto& [tile_id, sender] : subscription.senders) {
-      if (now >= sender->get_next_timeout()) sender->send_pending(now);
-      send_time_ = std::min(send_time_, sender->get_next_timeout());
+  if (now >= send_time_) {
+    send_time_ = no_timeout;
+    for (auto& [connection, subscription] : subscriptions_) {
+      for (const auto& [tile_id, sender] : subscription.senders) {
+        if (now >= sender->get_next_timeout()) {
+          schedule_sender(now, subscription, tile_id);
+        } else {
+          send_time_ = std::min(send_time_, sender->get_next_timeout());
+        }
+      }
     }
   }
+  send_tile_batch(now);
 }
 
 SubscriptionLevel BackbonePublisher::get_demand(const StageName& name) const {
@@ -254,7 +261,8 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
       (is_admitted && listener_.accept_subscription(subscription.peer, request));
   update_subscription(stage, subscription);
   send_tile_encoders(stage, subscription);
-  for (const auto& [tile_id, sender] : subscription.senders) send_pending(now, *sender);
+  for (const auto& [tile_id, sender] : subscription.senders)
+    schedule_sender(now, subscription, tile_id);
   expiry_check_time_ = std::min(expiry_check_time_, now + expiry_check_interval);
   listener_.handle_subscription_change(now, request.stage);
 }
@@ -368,8 +376,29 @@ void BackbonePublisher::send_tile_encoders(const Stage& stage, const Subscriptio
 void BackbonePublisher::send_media(TimePoint now, const Stage& stage, TileId tile_id) {
   for (Subscription* subscription : stage.subscriptions) {
     if (!subscription->senders.contains(tile_id)) update_sender(stage, *subscription, tile_id);
-    if (BackboneSender* sender = subscription->find_sender(tile_id)) send_pending(now, *sender);
+    if (subscription->senders.contains(tile_id)) schedule_sender(now, *subscription, tile_id);
   }
+}
+
+// Runs the sender of the base stream at once.
+void BackbonePublisher::schedule_sender(TimePoint now, Subscription& subscription, TileId tile_id) {
+  if (tile_id == 0) return send_pending(now, *subscription.find_sender(0));
+  if (subscription.is_tile_queued[tile_id]) return;
+  subscription.is_tile_queued[tile_id] = true;
+  tile_queue_.emplace_back(subscription.connection, tile_id);
+  tile_send_time_ = std::min(tile_send_time_, now + 1us);
+}
+
+void BackbonePublisher::send_tile_batch(TimePoint now) {
+  for (int count = 0; count < tile_senders_per_batch && !tile_queue_.empty(); ++count) {
+    const auto [connection, tile_id] = tile_queue_.front();
+    tile_queue_.pop_front();
+    const auto match = subscriptions_.find(connection);
+    if (match == subscriptions_.end()) continue;
+    match->second.is_tile_queued[tile_id] = false;
+    send_pending(now, *match->second.find_sender(tile_id));
+  }
+  tile_send_time_ = tile_queue_.empty() ? no_timeout : now + 1us;
 }
 
 void BackbonePublisher::send_pending(TimePoint now, BackboneSender& sender) {

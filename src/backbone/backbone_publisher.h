@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -24,7 +26,9 @@ constexpr int get_layer_limit(SubscriptionLevel level) {
 // stage's state too. The state therefore precedes such frames down the whole tree.
 //
 // Each tile has its own sender on the subscription's connection, with the tile id as its channel.
-// A late or lost tile therefore delays neither the base layer nor another tile.
+// A late or lost tile therefore delays neither the base layer nor another tile. Tiles leave in
+// batches from handle_timeout(), between which the driver reads the next base layer or audio
+// packet.
 class BackbonePublisher : public StateMachine {
  public:
   class Listener {
@@ -66,7 +70,9 @@ class BackbonePublisher : public StateMachine {
   void handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
   void handle_closed(TimePoint now, ConnectionId connection);
   void handle_timeout(TimePoint now) override;
-  TimePoint get_next_timeout() const override { return std::min(send_time_, expiry_check_time_); }
+  TimePoint get_next_timeout() const override {
+    return std::min({send_time_, tile_send_time_, expiry_check_time_});
+  }
 
   // The highest level among the stage's accepted subscribers.
   SubscriptionLevel get_demand(const StageName& name) const;
@@ -102,6 +108,7 @@ class BackbonePublisher : public StateMachine {
     // By tile id; 0 is the base stream. A sender lasts as long as the connection once created,
     // since the receiver's state does.
     std::map<TileId, std::unique_ptr<BackboneSender>> senders;
+    std::bitset<max_tile_count> is_tile_queued;  // In tile_queue_.
 
     BackboneSender* find_sender(TileId tile_id) const {
       const auto match = senders.find(tile_id);
@@ -150,6 +157,8 @@ class BackbonePublisher : public StateMachine {
   void handle_feedback(TimePoint now, const Subscription& subscription, ByteSpan message);
   void send_tile_encoders(const Stage& stage, const Subscription& subscription);
   void send_media(TimePoint now, const Stage& stage, TileId tile_id);
+  void schedule_sender(TimePoint now, Subscription& subscription, TileId tile_id);
+  void send_tile_batch(TimePoint now);
   void send_pending(TimePoint now, BackboneSender& sender);
   void close_expired_subscriptions(TimePoint now);
 
@@ -161,6 +170,8 @@ class BackbonePublisher : public StateMachine {
   bool is_draining_ = false;
   int layer_limit_ = max_layer_count;
   TimePoint send_time_ = no_timeout;
+  std::deque<std::pair<ConnectionId, TileId>> tile_queue_;  // The senders that have work.
+  TimePoint tile_send_time_ = no_timeout;
   TimePoint expiry_check_time_ = no_timeout;
 };
 

@@ -1,7 +1,6 @@
 #include "archive/spool/spool.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include <fmt/core.h>
 
@@ -44,18 +43,6 @@ std::optional<SegmentKey> parse_spool_name(std::string_view name) {
   const auto index = parse_name_number(name.substr(dot_index + 1));
   if (!stage || !index || *index >= max_interval_index) return std::nullopt;
   return SegmentKey{*stage, *index};
-}
-
-std::size_t count_payload_bytes(const Segment& segment) {
-  std::size_t size = segment.audio_packets.size() * max_audio_payload_size;
-  for (const auto* frames : {&segment.frames, &segment.tiles}) {
-    for (const SharedLayer& layer : *frames | std::views::join) {
-      for (const EncodedSlice& slice : layer->slices) {
-        for (const Form form : all_forms) size += slice.get_payload(form).size();
-      }
-    }
-  }
-  return size;
 }
 
 Error make_absent_error(const SegmentKey& key) {
