@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "codec/frame_units.h"
+
 namespace voxcast {
 namespace {
 
@@ -27,10 +29,40 @@ bool is_from_future(const ScheduledFrame& frame, TimePoint now) {
   return frame.local_capture_time - frame.clock_error > now + display_margin;
 }
 
+ScheduledFrame describe_stream(const FrameUnits& stream) {
+  ScheduledFrame frame{.frame_id = stream.frame_id, .reference_time = stream.reference_time};
+  for (const FrameUnit& unit : stream.units) {
+    frame.layer_count = static_cast<std::uint8_t>(unit.layer_index + 1);
+    frame.decoded_slices[unit.layer_index] |= get_slice_bit(unit.slice_index);
+    if (unit.form == Form::Delta) frame.reference_slices[unit.layer_index] |= unit.reference_slices;
+  }
+  frame.complete_layer_count =
+      frame.layer_count - std::ranges::any_of(frame.decoded_slices, [&](SliceMask slices) {
+        return slices != 0 && (slices & ~frame.decoded_slices[frame.layer_count - 1]) != 0;
+      });
+  return frame;
+}
+
 }  // namespace
 
+ScheduledFrame describe_frame(const FrameUnits& frame) {
+  ScheduledFrame description = describe_stream(frame);
+  description.point_count = static_cast<std::uint32_t>(get_max_point_count(frame));
+  description.upsampling_depths = frame.upsampling_depths;
+  if (frame.tiles.empty()) return description;
+  int min_layer_count = max_layer_count;
+  for (const FrameUnits& tile : frame.tiles) {
+    const ScheduledFrame stream = describe_stream(tile);
+    description.layer_count = std::max(description.layer_count, stream.layer_count);
+    min_layer_count = std::min<int>(min_layer_count, stream.complete_layer_count);
+  }
+  description.complete_layer_count =
+      description.layer_count - (min_layer_count < description.layer_count);
+  return description;
+}
+
 bool DisplayGate::add_frame(TimePoint now, const ScheduledFrame& frame) {
-  if (!extend_reference_chain(frame)) return false;
+  if (!reference_chain_.extend_chain(frame) || !frame.has_tile_references) return false;
   if (!is_later_capture(frame.frame_id, newest_id_)) return false;
   if (frame.playout_time > frame.local_capture_time + max_frame_age) return false;  // Hidden.
   if (is_from_future(frame, now) || now > get_deadline(frame)) return false;
@@ -74,16 +106,31 @@ void DisplayGate::remove_oldest_frames(std::size_t count) {
 }
 
 // A frame with a missing reference is no reference itself, so the whole chain is checked.
-bool DisplayGate::extend_reference_chain(const ScheduledFrame& frame) {
+bool ReferenceChain::extend_chain(const ScheduledFrame& frame) {
   const bool has_reference_frame =
-      reference_id_ == FrameId{frame.frame_id.stream_id, frame.reference_time};
+      frame_id == FrameId{frame.frame_id.stream_id, frame.reference_time};
   bool is_complete = frame.decoded_slices[0] != 0;
   for (int layer_index = 0; layer_index < max_layer_count; ++layer_index) {
-    const SliceMask available = has_reference_frame ? reference_slices_[layer_index] : 0;
+    const SliceMask available = has_reference_frame ? slices[layer_index] : 0;
     if ((frame.reference_slices[layer_index] & ~available) != 0) is_complete = false;
   }
-  reference_id_ = frame.frame_id;
-  reference_slices_ = is_complete ? frame.decoded_slices : DecodedSlices{};
+  frame_id = frame.frame_id;
+  slices = is_complete ? frame.decoded_slices : DecodedSlices{};
+  return is_complete;
+}
+
+// A decoder keeps only the tiles of its last frame.
+bool TileReferenceChain::extend_chains(const FrameUnits& frame) {
+  bool is_complete = true;
+  next_chains_.clear();
+  for (const FrameUnits& tile : frame.tiles) {
+    const auto match =
+        std::ranges::find(chains_, tile.frame_id.stream_id,
+                          [](const ReferenceChain& chain) { return chain.frame_id.stream_id; });
+    next_chains_.push_back(match != chains_.end() ? *match : ReferenceChain());
+    is_complete &= next_chains_.back().extend_chain(describe_stream(tile));
+  }
+  chains_.swap(next_chains_);
   return is_complete;
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "codec/encoded_frame.h"
 #include "core/display_timing.h"
@@ -14,8 +15,11 @@ struct ScheduledFrame {
   FrameId frame_id;
   std::uint32_t stage_switch_count = 0;  // Stage switches before this frame was received.
   std::uint32_t point_count = 0;         // An upper bound, from get_max_point_count().
-  std::uint8_t layer_count = 0;          // Layers with at least one decoded slice.
-  DecodedSlices decoded_slices{};
+  std::uint8_t layer_count = 0;          // Layers with at least one decoded slice, in any tile.
+  // The same, but without the top layer unless every decoded slice has it.
+  std::uint8_t complete_layer_count = 0;
+  bool has_tile_references = true;  // From TileReferenceChain.
+  DecodedSlices decoded_slices{};   // Without the tiles, like the following three.
   std::optional<UpsamplingDepths> upsampling_depths;  // As in FrameUnits.
   ClusterTime reference_time;
   DecodedSlices reference_slices{};  // What the delta forms read from the frame at reference_time.
@@ -23,6 +27,29 @@ struct ScheduledFrame {
   TimePoint local_capture_time;
   Duration clock_error{};
   TimePoint playout_time;  // The frame is held until this time.
+};
+
+// Sets the fields that follow from frame.
+ScheduledFrame describe_frame(const FrameUnits& frame);
+
+// The last decoded frame of one stream, as far as its reference chain is complete.
+struct ReferenceChain {
+  // Returns false if frame reads a slice that the chain lacks.
+  bool extend_chain(const ScheduledFrame& frame);
+
+  FrameId frame_id;
+  DecodedSlices slices{};
+};
+
+// The gate's check of P1, for each tile. It runs where frames are decoded, so that a ScheduledFrame
+// keeps a small and fixed size.
+class TileReferenceChain {
+ public:
+  // Call for every decoded frame, in decode order. Returns ScheduledFrame::has_tile_references.
+  bool extend_chains(const FrameUnits& frame);
+
+ private:
+  std::vector<ReferenceChain> chains_, next_chains_;
 };
 
 // Decides what may be displayed, and alone enforces two promises:
@@ -47,13 +74,11 @@ class DisplayGate {
 
  private:
   void remove_oldest_frames(std::size_t count);
-  bool extend_reference_chain(const ScheduledFrame& frame);
 
   std::array<ScheduledFrame, capacity> pending_;  // In increasing capture time.
   std::size_t pending_count_ = 0;
   FrameId newest_id_{.capture_time = ClusterTime::min()};  // Of any accepted frame.
-  FrameId reference_id_;
-  DecodedSlices reference_slices_{};
+  ReferenceChain reference_chain_;
 };
 
 }  // namespace voxcast

@@ -19,20 +19,6 @@ constexpr Duration lateness_report_delay = 2s;
 constexpr std::size_t max_queued_audio_packet_count = 40;
 constexpr double max_bandwidth_limit_kbps = 1e9;
 
-ScheduledFrame describe_decode_job(const DecodeJob& job) {
-  ScheduledFrame frame{.frame_id = job.frame.frame_id,
-                       .point_count = static_cast<std::uint32_t>(get_max_point_count(job.frame)),
-                       .upsampling_depths = job.frame.upsampling_depths,
-                       .reference_time = job.frame.reference_time,
-                       .playout_time = job.playout_time};
-  for (const FrameUnit& unit : job.frame.units) {
-    frame.layer_count = static_cast<std::uint8_t>(unit.layer_index + 1);
-    frame.decoded_slices[unit.layer_index] |= get_slice_bit(unit.slice_index);
-    if (unit.form == Form::Delta) frame.reference_slices[unit.layer_index] |= unit.reference_slices;
-  }
-  return frame;
-}
-
 }  // namespace
 
 ViewerClient::ViewerClient(Transport& transport, ViewerOptions options)
@@ -75,7 +61,9 @@ void ViewerClient::set_head_pose(TimePoint now, const std::optional<HeadPose>& h
 const FrameUnits* ViewerClient::poll_decode_job(TimePoint now) {
   const DecodeJob* job = playout_.start_decode(now);
   if (!job) return nullptr;
-  decoding_frame_ = describe_decode_job(*job);
+  decoding_frame_ = describe_frame(job->frame);
+  decoding_frame_->playout_time = job->playout_time;
+  decoding_units_ = &job->frame;
   decoding_frame_->stage_switch_count = statistics_.stage_switch_count;
   return &job->frame;
 }
@@ -84,6 +72,7 @@ std::optional<ScheduledFrame> ViewerClient::handle_decode_result(TimePoint now, 
                                                                  Duration decode_duration) {
   std::optional<ScheduledFrame> frame = std::exchange(decoding_frame_, std::nullopt);
   if (!frame) return std::nullopt;
+  if (has_succeeded) frame->has_tile_references = tile_chain_.extend_chains(*decoding_units_);
   playout_.finish_decode(now, has_succeeded, decode_duration);
   send_viewer_report(now);
   if (!has_succeeded) {
@@ -197,6 +186,7 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
   // Media that overtakes the first JoinResponse stays unacknowledged, so the relay repairs it.
   if (!clock_.has_estimate()) return;
   const ReceivedMedia& media = session.get_receiver()->handle_message(now, message);
+  add_tiles(now, media);
   if (media.layers.empty() && media.audio_packets.empty()) return;
   clock_.record_media(now, session.get_id(), &session == reconciler_.get_primary(), media);
   if (&session == reconciler_.get_primary())
@@ -211,7 +201,9 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
     playout_.add_layer(now, layer);
     playback_timer_.record_layer(clock_.get_cluster_time(now), layer.frame_id.capture_time,
                                  layer.layer_index);
-    statistics_.full_layer_count = layer.full_layer_count;
+    // The base layer of a stage with tiles says nothing about their layers.
+    if (layer.full_layer_count > 1 || statistics_.full_layer_count == 0)
+      statistics_.full_layer_count = layer.full_layer_count;
     has_new_frame |= layer.layer_index == 0 &&
                      session.add_frame(layer.frame_id.capture_time,
                                        clock_.is_too_old(now, clock_.get_cluster_time(now) -
@@ -222,6 +214,15 @@ void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan m
     record_arrival_age(now, clock_.get_cluster_time(now) - session.get_newest_capture_time());
   }
   reconciler_.handle_frame(now, session);
+}
+
+void ViewerClient::add_tiles(TimePoint now, const ReceivedMedia& media) {
+  playout_.add_tiles(now, media);
+  for (const ReceivedTileLayer& tile : media.tile_layers) {
+    playback_timer_.record_layer(clock_.get_cluster_time(now), tile.base_frame_id.capture_time,
+                                 tile.layer.layer_index);
+    statistics_.full_layer_count = tile.layer.full_layer_count;
+  }
 }
 
 void ViewerClient::record_arrival_age(TimePoint now, Duration age) {

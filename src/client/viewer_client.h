@@ -101,6 +101,7 @@ class ViewerClient : public ConnectionHandler {
   void handle_control_message(TimePoint now, RelaySession& session, ByteSpan message);
   void add_clock_sample(TimePoint now, const RelaySession& session, const ClockSample& sample);
   void handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong);
+  void add_tiles(TimePoint now, const ReceivedMedia& media);
   void record_arrival_age(TimePoint now, Duration age);
   void request_directory(const RelaySession& primary);
   void send_playback_report(TimePoint now);
@@ -129,6 +130,8 @@ class ViewerClient : public ConnectionHandler {
   std::optional<HeadPose> head_pose_;
 
   std::optional<ScheduledFrame> decoding_frame_;
+  const FrameUnits* decoding_units_ = nullptr;  // Those of decoding_frame_.
+  TileReferenceChain tile_chain_;
   TimePoint last_timeout_time_ = TimePoint::min();
   std::optional<TimePoint> last_playout_time_;      // Of the current stage.
   Duration arrival_age_{};                          // Of the last base layer.

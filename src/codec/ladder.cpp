@@ -16,14 +16,12 @@ SliceMask find_stored_slices(const EncodedLayer& layer) {
   return layer.slices.size() == 1 && slices != 0 ? all_slices : slices;
 }
 
-// Returns the useful candidates with the lowest indices that hold at most fraction of their points.
-SliceMask select_slices(const EncodedLayer& layer, SliceMask candidates, double fraction,
-                        const SliceFilter& is_useful) {
+// Returns the candidates with the lowest indices that hold at most fraction of their points.
+SliceMask select_slices(const EncodedLayer& layer, SliceMask candidates, double fraction) {
   SliceMask slices = 0;
   double point_count = 0;
   for (std::size_t index = 0; index < layer.slices.size(); ++index) {
-    if ((candidates >> index & 1) == 0 || (is_useful && !is_useful(layer, layer.slices[index])))
-      continue;
+    if ((candidates >> index & 1) == 0) continue;
     slices |= get_slice_bit(index);
     point_count += layer.slices[index].point_count;
   }
@@ -37,8 +35,7 @@ SliceMask select_slices(const EncodedLayer& layer, SliceMask candidates, double 
 
 }  // namespace
 
-DecodedSlices select_rung(std::span<const SharedLayer> layers, double level,
-                          const SliceFilter& is_useful) {
+DecodedSlices select_rung(std::span<const SharedLayer> layers, double level) {
   const int layer_count = static_cast<int>(std::min<double>(std::ceil(level), layers.size()));
   DecodedSlices stored{}, selected{};
   for (int index = 0; index < layer_count; ++index)
@@ -53,7 +50,7 @@ DecodedSlices select_rung(std::span<const SharedLayer> layers, double level,
     SliceMask slices = is_sliced ? unassigned : 1;
     for (LayerMask mask = rung; mask != 0; mask &= mask - 1)
       slices &= stored[std::countr_zero(mask)];
-    slices = select_slices(layer, slices, level - top, is_useful);
+    slices = select_slices(layer, slices, level - top);
     if (slices == 0) continue;
     for (LayerMask mask = rung; mask != 0; mask &= mask - 1) {
       const int index = std::countr_zero(mask);

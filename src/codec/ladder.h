@@ -1,7 +1,6 @@
 #pragma once
 
 #include <bit>
-#include <functional>
 #include <optional>
 #include <span>
 
@@ -22,13 +21,9 @@ constexpr LayerMask get_rung_layers(int layer_index, const LayerRole& role) {
   return static_cast<LayerMask>(((2U << layer_index) - 1) & ~role.superseded_layers);
 }
 
-// Returns false for a slice that should stay on a rung below layer.
-using SliceFilter = std::function<bool(const EncodedLayer& layer, const EncodedSlice& slice)>;
-
-// Returns the units of level. A slice stays on a lower rung if is_useful rejects it, or if a unit
-// of its rung has no payload, as in a file.
-DecodedSlices select_rung(std::span<const SharedLayer> layers, double level,
-                          const SliceFilter& is_useful = {});
+// Returns the units of level. A slice stays on a lower rung if a unit of its rung has no payload,
+// as in a file.
+DecodedSlices select_rung(std::span<const SharedLayer> layers, double level);
 
 // Calls visit(FrameUnit) for each of slices, in decoding order.
 void visit_units(std::span<const SharedLayer> layers, const DecodedSlices& slices,

@@ -1,6 +1,7 @@
 #include "delivery/frame_store.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "codec/frame_units.h"
 
@@ -61,6 +62,7 @@ bool FrameStore::add_layer(TimePoint now, ClusterTime cluster_now, SharedLayer l
   if (!layer || !is_layer_valid(*layer)) return false;
   const Duration age = cluster_now - layer->frame_id.capture_time;
   if (age > max_backbone_age) return false;
+  is_tile_offer_current_ = false;
   if (layer->tile_id == 0) return store_layer(now, age, std::move(layer)) != nullptr;
 
   tile_stores_.resize(max_tile_count);
@@ -109,6 +111,12 @@ const SliceOffer* FrameStore::get_slice_offer(std::uint64_t frame_index) const {
   }
   slice_offer_->add_layers(layers);
   return slice_offer_->has_ladder_of(layers) ? slice_offer_.get() : nullptr;
+}
+
+const TileOffer& FrameStore::get_tile_offer() const {
+  if (!tile_offer_) tile_offer_ = std::make_unique<TileOffer>();
+  if (!std::exchange(is_tile_offer_current_, true)) tile_offer_->update_tiles(*this);
+  return *tile_offer_;
 }
 
 const StoredFrame* FrameStore::store_layer(TimePoint now, Duration age, SharedLayer layer) {

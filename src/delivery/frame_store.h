@@ -12,6 +12,7 @@
 #include "delivery/ring_buffer.h"
 #include "delivery/sender/outgoing_block.h"
 #include "delivery/sender/slice_offer.h"
+#include "delivery/sender/tile_offer.h"
 
 namespace voxcast {
 
@@ -96,6 +97,9 @@ class FrameStore {
   // Returns the offer of that frame, or of a later one that has been requested. It is null unless
   // the frame's prefix has a sliced layer of the offer's ladder.
   const SliceOffer* get_slice_offer(std::uint64_t frame_index) const;
+  // Requires a frame. The result is current until the next addition, and lives as long as this
+  // store.
+  const TileOffer& get_tile_offer() const;
 
  private:
   // Returns the frame that took layer, or null for a duplicate.
@@ -113,6 +117,8 @@ class FrameStore {
   Duration clock_error_{};
   mutable BlockCache block_cache_;
   mutable std::unique_ptr<SliceOffer> slice_offer_;  // Null until a viewer needs it.
+  mutable std::unique_ptr<TileOffer> tile_offer_;    // Likewise.
+  mutable bool is_tile_offer_current_ = false;
 };
 
 // Backbone links carry and repair a frame for longer than max_frame_age, since an archive can still

@@ -32,9 +32,8 @@ const ReceivedMedia& MediaReceiver::handle_message(TimePoint now, ByteSpan messa
   size_monitor_.add_packet(now, *packet);
   feedback_time_ = std::min(feedback_time_, arrival_log_.add_packet(now, *packet));
   const ReceivedMedia& media = assembler_.add_packet(*packet);
-  const bool ends_frame = !media.layers.empty() && media.layers.back().is_last;
   // The end of a frame triggers all feedback that could not wait for the next frame.
-  if (ends_frame && feedback_time_ <= now + max_feedback_delay)
+  if (media.ends_frame() && feedback_time_ <= now + max_feedback_delay)
     feedback_time_ = std::min(feedback_time_, last_feedback_time_ + min_frame_feedback_interval);
   handle_timeout(now);
   return media;

@@ -1,6 +1,7 @@
 #include "delivery/playout_buffer.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/display_timing.h"
 
@@ -59,7 +60,7 @@ void PlayoutBuffer::set_display_lead(Duration display_lead) {
 void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
   const ClusterTime capture_time = layer.frame_id.capture_time;
   const Duration age = now - to_local_time(capture_time);
-  if (age > max_frame_age || age < -(clock_error_ + future_tolerance)) return;
+  if (!is_age_valid(age)) return;
   if (layer.layer_index == 0) {
     if (layer.units.front().form != Form::Key) return;
     playout_delay_.add_base_arrival(now, age);
@@ -71,23 +72,23 @@ void PlayoutBuffer::add_layer(TimePoint now, const ReceivedLayer& layer) {
     return;
   }
   PendingFrame* pending = find_or_add_frame(layer.frame_id);
-  if (pending == nullptr || (pending->layer_mask >> layer.layer_index & 1) != 0) return;
+  if (pending == nullptr || !pending->add_layer(layer)) return;
+  pending->last_arrival_time = now;
+  update_next_decode_time();
+}
 
-  std::vector<FrameUnit>& units = pending->frame.units;
-  units.insert(std::ranges::upper_bound(units, layer.layer_index, {}, &FrameUnit::layer_index),
-               layer.units.begin(), layer.units.end());
-  if (pending->layer_mask == 0) pending->frame.reference_time = layer.reference_time;
-  for (const FrameUnit& unit : layer.units) {
-    pending->decode_cost += get_decode_cost(unit);
-    pending->has_delta_form |= unit.form == Form::Delta;
-    if (unit.form == Form::Delta) pending->frame.reference_time = layer.reference_time;
-  }
-  if (layer.storage && (pending->storage.empty() || pending->storage.back() != layer.storage)) {
-    pending->storage.push_back(layer.storage);
-  }
-  if (pending->hints.empty()) pending->hints.assign(layer.hints.begin(), layer.hints.end());
-  pending->layer_mask |= 1U << layer.layer_index;
-  if (layer.is_last) pending->sent_layer_count = layer.layer_index + 1;
+void PlayoutBuffer::add_tiles(TimePoint now, const ReceivedMedia& media) {
+  if (media.tile_layers.empty() && !media.tile_block) return;
+  // One packet belongs to one block, and so to one frame.
+  const FrameId& frame_id =
+      media.tile_block ? media.tile_block->base_frame_id : media.tile_layers.front().base_frame_id;
+  if (!is_age_valid(now - to_local_time(frame_id.capture_time)) ||
+      frame_id.capture_time <= last_capture_time_)
+    return;
+  PendingFrame* pending = find_or_add_frame(frame_id);
+  if (pending == nullptr) return;
+  for (const ReceivedTileLayer& layer : media.tile_layers) pending->add_tile_layer(layer);
+  if (media.tile_block) pending->add_tile_block(*media.tile_block);
   pending->last_arrival_time = now;
   update_next_decode_time();
 }
@@ -119,10 +120,11 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
   job_storage_.clear();
   if (has_succeeded) {
     reference_ = job_planner_.get_units();
+    tile_references_ = job_planner_.get_tile_units();
     decode_time_.add_sample(job_cost_, decode_duration);
     decode_probe_.add_frame(
         to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
-        job_.frame.units.back().slice_count > 1);
+        job_.frame.units.back().slice_count > 1 || !job_.frame.tiles.empty());
     const TimePoint capture_time = to_local_time(job_.frame.frame_id.capture_time);
     update_playout_delay(capture_time, decode_duration);
     if (!flash_filter_.is_last_frame_hidden()) {
@@ -229,6 +231,10 @@ TimePoint PlayoutBuffer::get_smoothed_playout_time(TimePoint now,
                     playout_time, playout_time + max_lateness);
 }
 
+bool PlayoutBuffer::is_age_valid(Duration age) const {
+  return age <= max_frame_age && age >= -(clock_error_ + future_tolerance);
+}
+
 // Another stream may stamp the same capture differently.
 bool PlayoutBuffer::was_frame_skipped(ClusterTime capture_time) const {
   const auto next = std::ranges::lower_bound(recent_capture_times_, capture_time);
@@ -315,9 +321,14 @@ void PlayoutBuffer::record_arrival(TimePoint now, const PendingFrame& pending) {
   is_job_complete_ = pending.is_complete();
   // Only a repair that came too late calls for a margin. A frame that is still arriving is just
   // large, as at a scene cut, and one without any detail was cut off upstream.
-  if (!is_job_complete_ && pending.count_prefix_layers() > 1 &&
+  if (!is_job_complete_ && (pending.count_prefix_layers() > 1 || !pending.tiles.empty()) &&
       now - pending.last_arrival_time > round_trip_time_)
     job_arrival_time_ = now + missed_repair_lateness;
+  // No frame is displayed late for a tile, so the margin must cover all of a tile's lateness.
+  if (is_job_complete_ && pending.lacks_late_tile) {
+    job_arrival_time_ += max_playout_lateness + missed_repair_lateness;
+    is_job_complete_ = false;
+  }
 }
 
 void PlayoutBuffer::update_playout_delay(TimePoint capture_time, Duration decode_duration) {
@@ -335,8 +346,10 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
 
   const int intact_layer_count =
       select_units(pending, compute_max_decode_cost(now + display_lead_, pending));
-  if (!pending.is_complete() || intact_layer_count < pending.sent_layer_count) {
-    reduced_frame_ = {capture_time, static_cast<std::uint8_t>(intact_layer_count)};
+  const TileMask intact_tiles = job_planner_.get_intact_tiles();
+  if (!pending.is_complete() || intact_layer_count < pending.sent_layer_count ||
+      std::popcount(intact_tiles) < std::ssize(pending.tiles)) {
+    reduced_frame_ = {capture_time, static_cast<std::uint8_t>(intact_layer_count), intact_tiles};
   } else if (reduced_frame_ && capture_time - reduced_frame_->capture_time > max_frame_age) {
     reduced_frame_.reset();
   }
@@ -352,9 +365,11 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
       later_frames.empty() ||
       now + display_lead_ + predict_decode_duration(later_frames.front()) <= hold_deadline;
   const bool is_hidden =
-      can_hold && flash_filter_.should_hide_frame(job_.frame, pending.hints, later_frames,
-                                                  frame_interval_.get_interval(), is_expiring);
-  flash_filter_.add_frame(job_.frame, pending.hints, is_hidden, frame_interval_.get_interval());
+      can_hold &&
+      flash_filter_.should_hide_frame(job_.frame, pending.hints, later_frames,
+                                      frame_interval_.get_interval(), is_expiring, pending.tiles);
+  flash_filter_.add_frame(job_.frame, pending.hints, is_hidden, frame_interval_.get_interval(),
+                          pending.tiles);
   if (is_hidden) {
     job_.playout_time = to_local_time(capture_time) + 2 * max_frame_age;
     const bool may_be_reference = later_frames.empty() || !later_frames.front().is_complete() ||
@@ -364,7 +379,8 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   frame_interval_.add_frame(capture_time);
   last_advance_ = get_nominal_playout_time(pending) - job_.playout_time;
   layer_counts_.add_sample(intact_layer_count);
-  view_frame_sizes_.add_sample(pending.hints.empty() ? 0 : pending.sum_payload_sizes());
+  view_frame_sizes_.add_sample(
+      pending.hints.empty() && pending.tiles.empty() ? 0 : pending.sum_payload_sizes());
   last_capture_time_ = capture_time;
   std::shift_left(recent_capture_times_.begin(), recent_capture_times_.end(), 1);
   recent_capture_times_.back() = capture_time;
@@ -377,7 +393,8 @@ int PlayoutBuffer::select_units(const PendingFrame& pending, double max_cost) {
   const JobLimits limits{.max_cost = max_cost,
                          .sustainable_cost = decode_time_.get_max_cost(get_upsampling_time_limit()),
                          .max_point_count = max_point_count_};
-  const int intact_layer_count = job_planner_.plan_job(pending, reference_, limits, job_.frame);
+  const int intact_layer_count =
+      job_planner_.plan_job(pending, reference_, limits, job_.frame, tile_references_);
   job_cost_ = get_decode_cost(job_.frame);
   return intact_layer_count;
 }

@@ -32,6 +32,8 @@ class PlayoutBuffer {
 
   // Ignores a duplicate, and a frame that is too old, already decoded or from the future.
   void add_layer(TimePoint now, const ReceivedLayer& layer);
+  // The same for the tile layers and the tile block of media.
+  void add_tiles(TimePoint now, const ReceivedMedia& media);
   // Drops the frames that wait for decoding, as a stage switch requires.
   void clear_frames();
 
@@ -65,6 +67,7 @@ class PlayoutBuffer {
   TimePoint get_playout_time(const PendingFrame& pending) const;
   TimePoint get_latest_display_time(const PendingFrame& pending) const;
   TimePoint get_smoothed_playout_time(TimePoint now, const PendingFrame& pending) const;
+  bool is_age_valid(Duration age) const;
   bool was_frame_skipped(ClusterTime capture_time) const;
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
   void update_next_decode_time();
@@ -96,6 +99,7 @@ class PlayoutBuffer {
   TimePoint last_ready_time_ = TimePoint::min();
 
   DecodedUnits reference_;                              // What the decoder holds.
+  std::vector<DecodedUnits> tile_references_;           // Likewise.
   std::optional<ClusterTime> last_capture_time_;        // Of the last job.
   std::array<ClusterTime, 12> recent_capture_times_{};  // Of the last jobs, in order.
   TimePoint last_display_time_;

@@ -22,4 +22,17 @@ struct SliceHint {
 
 using SliceHints = std::array<SliceHint, max_slice_count>;
 
+// A tile's parts of its stage, in units of 1 / whole. The base layer displays what the decoded
+// tiles leave.
+struct TileShares {
+  static constexpr int whole = 16383;
+
+  std::uint16_t area = 0;
+  std::uint16_t view = 0;  // Of the weight in the view error.
+  bool operator==(const TileShares&) const = default;
+};
+
+using TileMask = std::uint64_t;  // Bit T stands for tile id T.
+constexpr TileMask get_tile_bit(TileId tile_id) { return TileMask{1} << tile_id; }
+
 }  // namespace voxcast

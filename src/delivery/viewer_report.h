@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "codec/encoded_frame.h"
+#include "delivery/slice_hint.h"
 
 namespace voxcast {
 
@@ -31,6 +31,7 @@ struct HeadPose {
 struct ReducedFrame {
   ClusterTime capture_time;
   std::uint8_t intact_layer_count = 0;  // The layers below this one are decoded as sent.
+  TileMask intact_tiles = 0;            // So are all layers of these tiles.
   bool operator==(const ReducedFrame&) const = default;
 };
 

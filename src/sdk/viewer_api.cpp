@@ -51,16 +51,6 @@ TimePoint convert_future_time(int64_t time_us) {
          now.get_offset();
 }
 
-// A frame has its top layer only if every decoded slice has it.
-std::uint32_t count_layers(const ScheduledFrame& frame) {
-  if (frame.layer_count == 0) return 0;
-  const SliceMask top_slices = frame.decoded_slices[frame.layer_count - 1];
-  for (const SliceMask slices : frame.decoded_slices) {
-    if ((slices & ~top_slices) != 0) return frame.layer_count - 1;
-  }
-  return frame.layer_count;
-}
-
 }  // namespace
 
 int64_t voxcast_get_time_us() { return read_clocks().system_time.time_since_epoch().count(); }
@@ -91,7 +81,7 @@ int voxcast_viewer_get_frame(voxcast_viewer* viewer, int64_t display_time_us,
   const ScheduledFrame& description = displayed->description;
   *frame = {.points = reinterpret_cast<const voxcast_point*>(displayed->points.data()),
             .point_count = static_cast<uint32_t>(displayed->points.size()),
-            .layer_count = count_layers(description),
+            .layer_count = description.complete_layer_count,
             .capture_time_us = description.frame_id.capture_time.time_since_epoch().count(),
             .age_us = (display_time - description.local_capture_time).count(),
             .voxel_size_m = displayed->voxel_size};

@@ -38,10 +38,6 @@ TEST(LadderTest, RungOmitsSupersededTracks) {
 TEST(LadderTest, EachSliceHasExactlyOneRung) {
   const auto layers = make_ladder();
   EXPECT_EQ(select_rung(layers, 4.5), (DecodedSlices{1, 0, 0b1100, 0b0011, 0b0011}));
-  const auto is_useful = [](const EncodedLayer& layer, const EncodedSlice& slice) {
-    return layer.layer_index < 2 || &slice != layer.slices.data();
-  };
-  EXPECT_EQ(select_rung(layers, 5, is_useful), (DecodedSlices{1, 1, 0, 14, 14}));
 }
 
 TEST(LadderTest, TrackNeedsItsGeometryButNoOtherTrack) {

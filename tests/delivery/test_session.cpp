@@ -38,7 +38,7 @@ void TestSession::replace_sender() {
   sender->send_pending(now);
 }
 
-PlaybackSummary TestSession::run_for(Duration duration) {
+SessionSummary TestSession::run_for(Duration duration) {
   const std::size_t first_index = played_frames.size();
   const std::size_t initial_sent_size = downlink.sent_size;
   const TimePoint end_time = now + duration;
@@ -54,8 +54,8 @@ PlaybackSummary TestSession::run_for(Duration duration) {
   }
   network_.set_time(now.time_since_epoch());
 
-  PlaybackSummary summary{.downlink_mbps = 8e-6 * (downlink.sent_size - initial_sent_size) /
-                                           to_seconds(duration)};
+  SessionSummary summary{.downlink_mbps = 8e-6 * (downlink.sent_size - initial_sent_size) /
+                                          to_seconds(duration)};
   const auto frame_count = static_cast<double>(played_frames.size() - first_index);
   summary.frame_rate_hz = frame_count / to_seconds(duration);
   for (std::size_t index = first_index; index < played_frames.size(); ++index) {
@@ -70,16 +70,27 @@ PlaybackSummary TestSession::run_for(Duration duration) {
 }
 
 TimePoint TestSession::get_next_event_time() const {
-  return std::min({frame_time_, audio_time_, decode_end_time_, sender->get_next_timeout(),
-                   to_session_time(receiver_.get_next_timeout()),
+  return std::min({frame_time_, audio_time_, decode_end_time_,
+                   delayed_layers_.empty() ? no_timeout : delayed_layers_.begin()->first,
+                   sender->get_next_timeout(), to_session_time(receiver_.get_next_timeout()),
                    to_session_time(playout_.get_next_decode_time()),
                    TimePoint(network_.get_next_event_time())});
 }
 
 void TestSession::publish_media() {
+  while (!delayed_layers_.empty() && delayed_layers_.begin()->first <= now) {
+    const SharedLayer layer = delayed_layers_.extract(delayed_layers_.begin()).mapped();
+    store.add_layer(now, get_cluster_time(), layer);
+    // As in a relay, a tile wakes no sender.
+    if (layer->tile_id == 0) sender->send_pending(now);
+  }
   if (now < std::min({frame_time_, audio_time_, sender->get_next_timeout()})) return;
   if (now >= frame_time_) {
-    for (int layer_index = 0; layer_index < source_layer_count; ++layer_index) {
+    if (make_layers) {
+      for (const auto& [layer, delay] : make_layers(frame_index_))
+        delayed_layers_.emplace(now + delay, layer);
+    }
+    for (int layer_index = 0; !make_layers && layer_index < source_layer_count; ++layer_index) {
       store.add_layer(
           now, get_cluster_time(),
           make_test_layer(stream_id, frame_index_, layer_index, mode_ == SenderMode::Viewer));
@@ -109,6 +120,7 @@ void TestSession::receive_message(ByteSpan message) {
       received_layers.push_back(make_shared_layer(layer));
     }
   }
+  playout_.add_tiles(receiver_now, media);
 }
 
 void TestSession::run_decoder() {
@@ -130,14 +142,16 @@ void TestSession::run_decoder() {
   ASSERT_GT(played.frame_id.capture_time, reference_.frame_id.capture_time);
   for (const FrameUnit& unit : job->frame.units) {
     ASSERT_TRUE(is_unit_decodable(unit, job->frame.reference_time, units, reference_));
-    ASSERT_TRUE(as_string_view(unit.payload) ==
-                as_string_view(get_test_payload(played.frame_id, unit.layer_index, unit.slice_index,
-                                                unit.form)));
+    ASSERT_TRUE(decode_frame ||
+                as_string_view(unit.payload) ==
+                    as_string_view(get_test_payload(played.frame_id, unit.layer_index,
+                                                    unit.slice_index, unit.form)));
     units.add_unit(unit);
     point_count += unit.point_count * (unit.form == Form::Key ? 0.6 : 1);
     played.layer_count = unit.layer_index + 1;
     played.key_unit_count += unit.form == Form::Key ? 1 : 0;
   }
+  if (decode_frame) decode_frame(job->frame);
   reference_ = units;
   decode_duration_ = from_seconds(1e-9 * decode_nanoseconds_per_point * point_count);
   decode_end_time_ = now + decode_duration_;

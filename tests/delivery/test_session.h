@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -21,7 +23,12 @@ struct PlayedFrame {
   DecodedSlices slices{};
 };
 
-struct PlaybackSummary {
+struct DelayedLayer {
+  SharedLayer layer;
+  Duration delay{};  // From the usual arrival of its frame.
+};
+
+struct SessionSummary {
   double frame_rate_hz = 0;
   Duration max_interval{};
   Duration max_age{};
@@ -43,7 +50,7 @@ class TestSession {
  public:
   explicit TestSession(const MediaSenderOptions& options = {});
 
-  PlaybackSummary run_for(Duration duration);
+  SessionSummary run_for(Duration duration);
   void switch_channel(MediaChannel channel);
   // Continues with a new sender at the playout buffer's resume point, as after a failover.
   void replace_sender();
@@ -61,6 +68,9 @@ class TestSession {
   std::uint32_t bandwidth_limit_kbps = 0;
   std::uint32_t max_point_count = 0;
   std::optional<HeadPose> head_pose;
+  // If set, these replace the test layers and the check of their units.
+  std::function<std::vector<DelayedLayer>(int frame_index)> make_layers;
+  std::function<void(const FrameUnits&)> decode_frame;
 
   FrameStore store;
   VirtualNetwork::Host& sender_transport = network_.add_host({.name = "sender"}, &sender_handler_);
@@ -87,6 +97,7 @@ class TestSession {
   TimePoint decode_end_time_ = no_timeout;
   Duration decode_duration_{};
   DecodedUnits reference_;
+  std::multimap<TimePoint, SharedLayer> delayed_layers_;
 };
 
 }  // namespace voxcast

@@ -25,6 +25,8 @@ int subtract_block_ids(std::uint16_t left, std::uint16_t right) {
 
 const ReceivedMedia& BlockAssembler::add_packet(const MediaPacket& packet) {
   media_.layers.clear();
+  media_.tile_layers.clear();
+  media_.tile_block.reset();
   media_.audio_packets.clear();
   Block* block = find_or_add_block(packet);
   if (block == nullptr) return media_;
@@ -138,6 +140,10 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
     block.consumed_bounds_count += bounds.size();
     block.consumed_unit_count += layer.unit_count;
     ++block.consumed_layer_count;
+    if (header.tile_block_index) {
+      yield_tile_layer(block, units);
+      continue;
+    }
     media_.layers.push_back(
         {.frame_id = header.frame_id,
          .reference_time = header.reference_time,
@@ -154,6 +160,32 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
          .hints = header.hints,
          .tile_id = header.tile_id});
   }
+  if (header.tile_block_index)
+    media_.tile_block = {header.frame_id, *header.tile_block_index, header.is_last,
+                         header.omits_late_tile};
+}
+
+// units are those of the layer that was consumed last.
+void BlockAssembler::yield_tile_layer(const Block& block, std::span<const FrameUnit> units) {
+  const BlockHeader& header = block.header;
+  auto tile = header.tiles.begin();
+  std::size_t layer_end = tile->layer_count, hint_offset = 0;
+  while (layer_end < block.consumed_layer_count) {
+    hint_offset += tile->hint_count;
+    layer_end += (++tile)->layer_count;
+  }
+  media_.tile_layers.push_back(
+      {.layer = {.frame_id = tile->frame_id,
+                 .reference_time = tile->reference_time,
+                 .layer_index = units.front().layer_index,
+                 .full_layer_count = tile->full_layer_count,
+                 .is_last = layer_end == block.consumed_layer_count,
+                 .units = units,
+                 .storage = block.fragments.get_storage(),
+                 .hints = std::span(header.hints).subspan(hint_offset, tile->hint_count),
+                 .tile_id = tile->id},
+       .base_frame_id = header.frame_id,
+       .shares = tile->shares});
 }
 
 void BlockAssembler::finish_block(Block& block) {

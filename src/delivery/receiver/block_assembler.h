@@ -45,6 +45,7 @@ class BlockAssembler {
   Block& add_block(const MediaPacket& packet);
   void consume_prefix(Block& block, std::size_t prefix_size);
   bool consume_header(Block& block, std::size_t prefix_size);
+  void yield_tile_layer(const Block& block, std::span<const FrameUnit> units);
   void finish_block(Block& block);
 
   PayloadMode payload_mode_;

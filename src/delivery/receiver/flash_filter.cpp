@@ -29,11 +29,13 @@ int count_colored_layers(const FrameUnits& frame) {
   const auto unit = std::find_if(
       frame.units.rbegin(), frame.units.rend(),
       [](const FrameUnit& candidate) { return candidate.role.kind != LayerKind::Geometry; });
-  return unit == frame.units.rend() ? 0 : unit->layer_index + 1;
+  int count = unit == frame.units.rend() ? 0 : unit->layer_index + 1;
+  for (const FrameUnits& tile : frame.tiles) count = std::max(count, count_colored_layers(tile));
+  return count;
 }
 
 // Returns the mean area of the finest nodes with colors, in squared voxels, by weight in the view.
-double compute_blur(const FrameUnits& frame, std::span<const SliceHint> hints) {
+double compute_stream_blur(const FrameUnits& frame, std::span<const SliceHint> hints) {
   std::array<std::uint8_t, max_slice_count> levels{};
   for (const FrameUnit& unit : frame.units) {
     if (unit.role.kind == LayerKind::Geometry) continue;
@@ -50,6 +52,26 @@ double compute_blur(const FrameUnits& frame, std::span<const SliceHint> hints) {
   return blur_sum / weight_sum;
 }
 
+// Returns nothing for a frame without hints or tiles. A missing tile counts as its cells.
+std::optional<double> compute_blur(const FrameUnits& frame, std::span<const SliceHint> hints,
+                                   std::span<const PendingTile> tiles) {
+  if (frame.tiles.empty())
+    return hints.empty() ? std::nullopt : std::optional(compute_stream_blur(frame, hints));
+  double blur = 0, missing_share = 1;
+  int cell_level = 0;
+  for (const FrameUnits& tile : frame.tiles) {
+    if (tile.units.size() < 2 || tile.units[1].layer_index != 1) continue;
+    const PendingTile& pending =
+        *std::ranges::find(tiles, tile.frame_id.stream_id, &PendingTile::stream_id);
+    const double share = 1.0 * pending.shares.view / TileShares::whole;
+    blur += share * compute_stream_blur(tile, pending.hints);
+    missing_share -= share;
+    cell_level = tile.units[0].role.node_level;
+  }
+  if (missing_share == 1) return std::nullopt;
+  return blur + std::ldexp(std::max(missing_share, 0.0), 2 * cell_level);
+}
+
 }  // namespace
 
 bool FlashFilter::can_omit_frame(ClusterTime capture_time, Duration frame_interval) const {
@@ -58,14 +80,16 @@ bool FlashFilter::can_omit_frame(ClusterTime capture_time, Duration frame_interv
 
 bool FlashFilter::should_hide_frame(const FrameUnits& frame, std::span<const SliceHint> hints,
                                     std::span<const PendingFrame> later_frames,
-                                    Duration frame_interval, bool is_expiring) const {
+                                    Duration frame_interval, bool is_expiring,
+                                    std::span<const PendingTile> tiles) const {
   const ClusterTime capture_time = frame.frame_id.capture_time;
-  if (!is_coarse(frame, hints) || !can_omit_frame(capture_time, frame_interval)) return false;
+  if (!is_coarse(frame, hints, tiles) || !can_omit_frame(capture_time, frame_interval))
+    return false;
   for (const PendingFrame& later : later_frames) {
     if (!is_omission_allowed(extend_mask(later.frame.frame_id.capture_time, frame_interval) >> 1,
                              is_expiring))
       break;
-    if (later.is_complete() && !is_coarse(later.frame, later.hints)) return true;
+    if (later.is_complete() && !is_coarse(later.frame, later.hints, later.tiles)) return true;
   }
   // Directly after a displayed frame, the cause is probably a jitter peak that ends soon.
   return is_expiring && std::ranges::none_of(later_frames, &PendingFrame::is_complete) &&
@@ -73,18 +97,20 @@ bool FlashFilter::should_hide_frame(const FrameUnits& frame, std::span<const Sli
 }
 
 void FlashFilter::add_frame(const FrameUnits& frame, std::span<const SliceHint> hints,
-                            bool is_hidden, Duration frame_interval) {
+                            bool is_hidden, Duration frame_interval,
+                            std::span<const PendingTile> tiles) {
   omitted_frame_mask_ = extend_mask(frame.frame_id.capture_time, frame_interval) | is_hidden;
   last_capture_time_ = frame.frame_id.capture_time;
   is_last_frame_hidden_ = is_hidden;
   if (is_hidden) return;
   displayed_layer_count_ = count_colored_layers(frame);
-  displayed_blur_ = hints.empty() ? std::nullopt : std::optional(compute_blur(frame, hints));
+  displayed_blur_ = compute_blur(frame, hints, tiles);
 }
 
-bool FlashFilter::is_coarse(const FrameUnits& frame, std::span<const SliceHint> hints) const {
-  if (displayed_blur_ && !hints.empty())
-    return compute_blur(frame, hints) >= min_coarse_blur_ratio * *displayed_blur_;
+bool FlashFilter::is_coarse(const FrameUnits& frame, std::span<const SliceHint> hints,
+                            std::span<const PendingTile> tiles) const {
+  if (const std::optional<double> blur = compute_blur(frame, hints, tiles); blur && displayed_blur_)
+    return *blur >= min_coarse_blur_ratio * *displayed_blur_;
   return count_colored_layers(frame) <= max_coarse_fraction * displayed_layer_count_;
 }
 

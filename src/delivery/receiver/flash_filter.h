@@ -14,25 +14,26 @@ class FlashFilter {
   // True if the frame rate and the interval between frames remain acceptable without this frame.
   bool can_omit_frame(ClusterTime capture_time, Duration frame_interval) const;
   // frame has the units that would be decoded. is_expiring: its deadline does not let it wait until
-  // later_frames are complete.
+  // later_frames are complete. tiles has at least those of frame.
   bool should_hide_frame(const FrameUnits& frame, std::span<const SliceHint> hints,
                          std::span<const PendingFrame> later_frames, Duration frame_interval,
-                         bool is_expiring) const;
+                         bool is_expiring, std::span<const PendingTile> tiles = {}) const;
   // Call for each decoded frame.
   void add_frame(const FrameUnits& frame, std::span<const SliceHint> hints, bool is_hidden,
-                 Duration frame_interval);
+                 Duration frame_interval, std::span<const PendingTile> tiles = {});
   // Call if that frame was decoded too late to be displayed for certain. It counts as omitted.
   void record_late_decode() { omitted_frame_mask_ |= 1; }
 
   bool is_last_frame_hidden() const { return is_last_frame_hidden_; }
 
  private:
-  bool is_coarse(const FrameUnits& frame, std::span<const SliceHint> hints) const;
+  bool is_coarse(const FrameUnits& frame, std::span<const SliceHint> hints,
+                 std::span<const PendingTile> tiles) const;
   std::uint32_t extend_mask(ClusterTime capture_time, Duration frame_interval) const;
 
   std::optional<ClusterTime> last_capture_time_;
   int displayed_layer_count_ = 0;
-  std::optional<double> displayed_blur_;  // Only of a frame with hints.
+  std::optional<double> displayed_blur_;  // Only of a frame with hints or tiles.
   bool is_last_frame_hidden_ = false;
   // Bit N: the Nth frame before the last may not be displayed.
   std::uint32_t omitted_frame_mask_ = 0;

@@ -4,9 +4,18 @@
 #include <vector>
 
 #include "codec/ladder.h"
-#include "delivery/slice_hint.h"
+#include "delivery/receiver/received_media.h"
 
 namespace voxcast {
+
+// What is known of one tile besides its units.
+struct PendingTile {
+  StreamId stream_id = 0;
+  std::vector<SliceHint> hints;
+  TileShares shares;
+  std::uint32_t layer_mask = 0;  // Bit L: layer L has arrived.
+  bool is_complete = false;
+};
 
 // The layers of one frame that have arrived and wait for decoding.
 struct PendingFrame {
@@ -18,24 +27,25 @@ struct PendingFrame {
   double decode_cost = 0;        // Without upsampling.
   bool has_delta_form = false;
   TimePoint last_arrival_time;
+  std::vector<PendingTile> tiles = {};  // One for each of frame.tiles.
+  std::uint32_t tile_block_mask = 0;    // Bit B: tile block B has arrived.
+  int sent_tile_block_count = 0;        // 0 until the last one arrives.
+  bool lacks_late_tile = false;         // The relay did not get it in time.
+
+  // Both return false for a duplicate.
+  bool add_layer(const ReceivedLayer& layer);
+  bool add_tile_layer(const ReceivedTileLayer& tile_layer);
+  void add_tile_block(const ReceivedTileBlock& block);
 
   bool has_base_layer() const { return (layer_mask & 1) != 0; }
-  // Returns the layer count of the highest rung that has arrived.
-  int count_prefix_layers() const {
-    for (auto unit = frame.units.rbegin(); unit != frame.units.rend(); ++unit) {
-      if ((get_rung_layers(unit->layer_index, unit->role) & ~layer_mask) == 0)
-        return unit->layer_index + 1;
-    }
-    return 0;
-  }
-  std::uint32_t sum_payload_sizes() const {
-    std::uint32_t size = 0;
-    for (const FrameUnit& unit : frame.units) size += unit.payload_size;
-    return size;
-  }
-  bool is_complete() const {
-    return sent_layer_count > 0 && count_prefix_layers() >= sent_layer_count;
-  }
+  // Returns the layer count of the highest rung that has arrived, without the tiles.
+  int count_prefix_layers() const;
+  std::uint32_t sum_payload_sizes() const;
+  // True if all that the relay sends of the frame has arrived.
+  bool is_complete() const;
+
+ private:
+  void add_units(const ReceivedLayer& layer, FrameUnits& stream);
 };
 
 }  // namespace voxcast

@@ -29,10 +29,31 @@ struct ReceivedLayer {
   TileId tile_id = 0;
 };
 
+// A layer of a tile block, which only a viewer gets.
+struct ReceivedTileLayer {
+  ReceivedLayer layer;  // Its is_last, hints and full_layer_count are those of the tile.
+  FrameId base_frame_id;
+  TileShares shares;
+};
+
+// A tile block whose layers have all been yielded. See BlockHeader.
+struct ReceivedTileBlock {
+  FrameId base_frame_id;
+  std::uint8_t index = 0;
+  bool is_last = false;
+  bool omits_late_tile = false;
+};
+
 // What one packet completed; usually nothing.
 struct ReceivedMedia {
   std::vector<ReceivedLayer> layers;
   std::vector<AudioPacket> audio_packets;
+  std::vector<ReceivedTileLayer> tile_layers = {};
+  std::optional<ReceivedTileBlock> tile_block = {};
+
+  bool ends_frame() const {
+    return tile_block ? tile_block->is_last : !layers.empty() && layers.back().is_last;
+  }
 };
 
 // Copies a layer from a backbone sender. Returns null if a slice lacks its key form or its bounds.

@@ -235,8 +235,8 @@ bool ByteBudget::admit_frame(const Backlog& backlog) {
   return true;
 }
 
-void ByteBudget::charge_detail(double size) {
-  budgeted_size_ += std::clamp(mean_size_ / max_link_share - base_size_, 0.0, size);
+void ByteBudget::charge_detail(double size, double previous_size) {
+  budgeted_size_ += std::clamp(mean_size_ / max_link_share - base_size_ - previous_size, 0.0, size);
 }
 
 double ByteBudget::get_detail_limit(const Backlog& backlog) const {

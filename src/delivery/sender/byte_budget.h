@@ -54,8 +54,8 @@ class ByteBudget {
   // Returns false if the frame is skipped, since the budget does not cover every base layer.
   bool admit_frame(const Backlog& backlog);
   bool is_skipping_frames() const { return frame_fraction_ < 1; }
-  // Call with the detail that a frame was given.
-  void charge_detail(double size);
+  // Call with the detail that a frame was given, after previous_size in earlier blocks.
+  void charge_detail(double size, double previous_size = 0);
 
   // The mean size that frames may have now, with the base layer.
   double get_mean_size() const { return mean_size_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <string_view>
 
 #include "codec/frame_units.h"
 #include "core/random.h"
@@ -19,6 +20,7 @@ constexpr std::size_t max_cached_block_count = 32;
 constexpr std::size_t view_block_count = 256;
 
 std::uint64_t hash_content(const BlockContent& content) {
+  if (content.tile_block) return content.tile_block->hash;
   std::array<std::uint64_t, sizeof(SliceHints) / sizeof(std::uint64_t)> hint_words{};
   std::memcpy(hint_words.data(), content.hints.data(), sizeof(SliceHints));
   std::uint64_t hash = content.frame_index.value_or(0);
@@ -29,8 +31,31 @@ std::uint64_t hash_content(const BlockContent& content) {
 
 }  // namespace
 
+TileBlock::TileBlock(const BlockHeader& header) {
+  serialize_block_header(header, serialized_header);
+  payloads.reserve(header.units.size());
+  for (const FrameUnit& unit : header.units) payloads.push_back(unit.payload);
+  hash = std::hash<std::string_view>()(as_string_view(serialized_header));
+}
+
 void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& content) {
   content_ = content;
+  if (content.tile_block) {
+    parts_.assign(
+        1, {.bytes = content.tile_block->serialized_header, .layer_index = content.layer_begin});
+    for (const ByteSpan payload : content.tile_block->payloads)
+      parts_.push_back({.bytes = payload, .layer_index = content.layer_begin});
+  } else {
+    add_frame_parts(store);
+  }
+  std::size_t size = 0;
+  for (Part& part : parts_) part.end_offset = size += part.bytes.size();
+  fragment_count_ = static_cast<std::uint32_t>((size + fragment_size - 1) / fragment_size);
+  if (buffers_->owner == this) buffers_->owner = nullptr;
+}
+
+void OutgoingBlock::add_frame_parts(const FrameStore& store) {
+  const BlockContent& content = content_;
   buffers_->header.clear();
   buffers_->header.is_last = content.is_last;
   buffers_->header.hints.assign(content.hints.begin(), content.hints.begin() + content.hint_count);
@@ -47,11 +72,6 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
   }
   serialize_block_header(buffers_->header, serialized_header_);
   parts_.front().bytes = serialized_header_;
-
-  std::size_t size = 0;
-  for (Part& part : parts_) part.end_offset = size += part.bytes.size();
-  fragment_count_ = static_cast<std::uint32_t>((size + fragment_size - 1) / fragment_size);
-  if (buffers_->owner == this) buffers_->owner = nullptr;
 }
 
 void OutgoingBlock::acquire_buffers() {
@@ -152,7 +172,7 @@ std::vector<OutgoingBlock::Part>::const_iterator OutgoingBlock::find_part(
 }
 
 OutgoingBlock& BlockCache::get_block(const FrameStore& store, const BlockContent& content) {
-  if (content.hint_count > 0) return get_view_block(store, content);
+  if (content.hint_count > 0 || content.tile_block) return get_view_block(store, content);
   auto block = std::ranges::find(blocks_, content, &OutgoingBlock::get_content);
   if (block == blocks_.end()) {
     if (blocks_.size() < max_cached_block_count)

@@ -11,6 +11,16 @@ namespace voxcast {
 
 class FrameStore;
 
+// Some tiles of one frame, for one viewer.
+struct TileBlock {
+  // The units of header point into a FrameStore.
+  explicit TileBlock(const BlockHeader& header);
+
+  Bytes serialized_header;
+  std::vector<ByteSpan> payloads;
+  std::uint64_t hash = 0;
+};
+
 // Names what a block carries, by indices into a FrameStore. It determines the block's bytes.
 struct BlockContent {
   // Call in increasing layer order.
@@ -37,6 +47,7 @@ struct BlockContent {
   DecodedSlices delta_slices{};
   DecodedSlices fast_slices{};
   SliceHints hints{};
+  std::shared_ptr<const TileBlock> tile_block = {};  // Replaces the slices and the hints.
   bool operator==(const BlockContent&) const = default;
 };
 
@@ -77,6 +88,7 @@ class OutgoingBlock {
     std::uint8_t layer_index = 0;
   };
 
+  void add_frame_parts(const FrameStore& store);
   void acquire_buffers();
   MutableByteSpan get_data_message(std::size_t fragment_index);
   MutableByteSpan get_parity_message(std::size_t fragment_index);
@@ -92,8 +104,8 @@ class OutgoingBlock {
 };
 
 // The most recently used blocks of one FrameStore. Most viewers without a head pose get one of a
-// few. A block with hints is nearly always for one viewer, so it displaces none of those, and all
-// such blocks share one set of buffers, which stays in the processor's cache.
+// few. A block with hints or tiles is nearly always for one viewer, so it displaces none of those,
+// and all such blocks share one set of buffers, which stays in the processor's cache.
 class BlockCache {
  public:
   // The result is valid until the next call.

@@ -7,11 +7,12 @@
 
 namespace voxcast {
 
-void ReferenceTracker::add_frame(const DecodedUnits& units, std::uint32_t delta_layer_mask) {
-  while (!frames_.empty() &&
-         abs(units.frame_id.capture_time - frames_.front().capture_time) > max_backbone_age)
+void ReferenceTracker::add_frame(const DecodedUnits& units, std::uint32_t delta_layer_mask,
+                                 std::optional<ClusterTime> report_time) {
+  const ClusterTime capture_time = report_time.value_or(units.frame_id.capture_time);
+  while (!frames_.empty() && abs(capture_time - frames_.front().capture_time) > max_backbone_age)
     frames_.pop_front();
-  frames_.push_back({units.frame_id.capture_time, delta_layer_mask});
+  frames_.push_back({capture_time, delta_layer_mask});
   reference_ = units;
 }
 

@@ -11,8 +11,10 @@ namespace voxcast {
 // only, since the viewer checks every reference itself.
 class ReferenceTracker {
  public:
-  // Bit L of delta_layer_mask is set if layer L has a unit in delta form.
-  void add_frame(const DecodedUnits& units, std::uint32_t delta_layer_mask);
+  // Bit L of delta_layer_mask is set if layer L has a unit in delta form. reduce_frame() names the
+  // frame by report_time, which defaults to its capture time.
+  void add_frame(const DecodedUnits& units, std::uint32_t delta_layer_mask,
+                 std::optional<ClusterTime> report_time = {});
   // Removes the layers that depend, through any chain of deltas, on those that the frame lacks.
   void reduce_frame(const ReducedFrame& frame);
 

@@ -10,6 +10,7 @@ namespace voxcast {
 namespace {
 
 constexpr float unit_header_size = 6;  // In a block header.
+constexpr float tile_header_size = 30, hint_size = 2;
 
 int count_trunk_layers(std::span<const SharedLayer> layers) {
   const auto is_sliced = [](const SharedLayer& layer) { return layer->slices.size() > 1; };
@@ -29,7 +30,7 @@ void SliceOffer::UnitCosts::add_costs(const UnitCosts& term, float factor) {
 void SliceOffer::add_layers(std::span<const SharedLayer> layers) {
   const FrameId& frame_id = layers[0]->frame_id;
   if (frame_id.capture_time < frame_id_.capture_time) return;
-  if (frame_id != frame_id_) start_frame(layers);
+  if (frame_id != frame_id_ || !has_ladder_of(layers)) start_frame(layers);
   if (std::ssize(layers) <= sampled_layer_count_) return;
   sample_layers(layers);
   build_rungs();
@@ -49,11 +50,15 @@ bool SliceOffer::has_ladder_of(std::span<const SharedLayer> layers) const {
 void SliceOffer::start_frame(std::span<const SharedLayer> layers) {
   const EncodedLayer& base = *layers[0];
   const bool is_same_ladder = has_ladder_of(layers);
+  const bool has_new_size = is_scene_cut(base.slices[0].point_count, base_point_count_);
+  // A tile's points also change with its box, which leaves most of its slices as they are.
   const bool is_same_scene = is_same_ladder && base.frame_id.stream_id == frame_id_.stream_id &&
-                             !is_scene_cut(base.slices[0].point_count, base_point_count_);
+                             (base.tile_id != 0 || !has_new_size);
   if (!is_same_ladder) layers_.clear();
+  ladder_frame_count_ = is_same_ladder ? ladder_frame_count_ + 1 : 1;
   generation_ += !is_same_scene;
   frame_id_ = base.frame_id;
+  is_tile_ = base.tile_id != 0;
   full_layer_count_ = base.full_layer_count;
   trunk_layer_count_ = count_trunk_layers(layers);
   sampled_layer_count_ = 0;
@@ -61,12 +66,12 @@ void SliceOffer::start_frame(std::span<const SharedLayer> layers) {
 
   summaries_ = summarize_slices(layers);
   layout_ = {.slice_count = static_cast<int>(summaries_.size())};
-  SliceMask continued_slices = 0;
+  continued_slices_ = 0;
   for (int slice = 0; slice < layout_.slice_count; ++slice) {
     const SliceSummary& summary = summaries_[slice];
     const float scale = std::max<float>(summary.trunk_point_count, 1);
     if (is_same_scene && !is_scene_cut(scale, scales_[slice]))
-      continued_slices |= get_slice_bit(slice);
+      continued_slices_ |= get_slice_bit(slice);
     scales_[slice] = scale;
     float squared_radius = 1e-6F;
     for (int axis = 0; axis < 3; ++axis) {
@@ -78,7 +83,13 @@ void SliceOffer::start_frame(std::span<const SharedLayer> layers) {
     layout_.areas.set_value(slice, summary.area_m2);
     layout_.priorities.set_value(slice, summary.priority);
   }
-  for (Layer& layer : layers_) layer.smoothed_slices &= continued_slices;
+  for (Layer& layer : layers_) layer.smoothed_slices &= continued_slices_;
+  // The costs of a trunk are not divided by an area.
+  if (is_tile_ && has_new_size) {
+    for (Layer& layer :
+         std::span(layers_).first(std::min<std::size_t>(layers_.size(), trunk_layer_count_)))
+      layer.smoothed_slices = 0;
+  }
 }
 
 void SliceOffer::sample_layers(std::span<const SharedLayer> layers) {
@@ -137,6 +148,10 @@ void SliceOffer::build_rungs() {
   for (LayerMask mask = get_rung_layers(trunk_index, layers_[trunk_index].role); mask != 0;
        mask &= mask - 1)
     trunk.add_costs(layers_[std::countr_zero(mask)].costs[0], 1);
+  if (is_tile_) {
+    for (float& size : trunk.sizes) size += tile_header_size + hint_size * layout_.slice_count;
+    build_rung(0, fallback_rung_);
+  }
   trunk_sizes_ = trunk.sizes;
   trunk_decode_costs_ = trunk.decode_costs;
 

@@ -25,7 +25,7 @@ class SliceValues {
   std::array<Float4, max_slice_count / group_size> groups_{};
 };
 
-// The expected costs and errors of every rung of every slice of a stage's newest frame. One offer
+// The expected costs and errors of every rung of every slice of a stream's newest frame. One offer
 // serves all viewers with a head pose on a thread.
 //
 // Costs are smoothed per unit of area, so they follow a slice whose box changes at once, and they
@@ -57,18 +57,24 @@ class SliceOffer {
     }
   };
 
-  // layers is a prefix of a frame that has a sliced layer. Call in capture order; a further call
-  // for the same frame adds its new layers. Ignores an earlier frame.
+  // layers is a prefix of a frame; without a sliced layer, it has one slice and one rung. Call in
+  // capture order; a further call for the same frame adds its new layers. Ignores an earlier frame.
   void add_layers(std::span<const SharedLayer> layers);
   // Samples further layers of the last frame, for use in the next. Returns false for another frame.
   bool complete_frame(std::span<const SharedLayer> layers);
 
   const FrameId& get_frame_id() const { return frame_id_; }
   bool has_ladder_of(std::span<const SharedLayer> layers) const;
+  // False while the first frame of a ladder may still gain layers.
+  bool has_known_costs() const { return ladder_frame_count_ > 1; }
   // Changes with the meaning of the slices or rungs, as at a scene cut.
   int get_generation() const { return generation_; }
   const Layout& get_layout() const { return layout_; }
   std::span<const Rung> get_rungs() const { return rungs_; }
+  // What the slices of a tile display if it is omitted: the rung of layer 0, upsampled once.
+  const Rung& get_fallback_rung() const { return fallback_rung_; }
+  // The slices that do not continue one of the previous frame.
+  SliceMask get_new_slices() const { return ~continued_slices_; }
   // Of the unsliced layers of the trunk's rung, with the base layer.
   float get_trunk_size(Form form) const { return trunk_sizes_[static_cast<int>(form)]; }
   float get_trunk_decode_cost(Form form) const {
@@ -101,6 +107,9 @@ class SliceOffer {
 
   FrameId frame_id_{.capture_time = ClusterTime::min()};
   int generation_ = 0;
+  std::uint64_t ladder_frame_count_ = 0;
+  bool is_tile_ = false;
+  SliceMask continued_slices_ = 0;
   int full_layer_count_ = 0;
   int trunk_layer_count_ = 0;
   int sampled_layer_count_ = 0;  // Of frame_id_.
@@ -111,6 +120,7 @@ class SliceOffer {
 
   Layout layout_;
   std::vector<Rung> rungs_;
+  Rung fallback_rung_;  // Only of a tile.
   ByForm<float> trunk_sizes_{}, trunk_decode_costs_{};
 };
 

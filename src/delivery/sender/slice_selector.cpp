@@ -1,12 +1,10 @@
 #include "delivery/sender/slice_selector.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <functional>
-#include <numeric>
 #include <utility>
-
-#include "codec/ladder.h"
 
 // journal/slice-design.md and journal/slice-selection.md have the effect of these numbers.
 namespace voxcast {
@@ -17,8 +15,6 @@ constexpr Resources fill_factors = {1, 1, 0.96F}, hold_factors = {1.07F, 1.07F, 
 // A choice holds until another lowers the loss by the first fraction. One that lowers no slice's
 // rung needs only the second; one that saves the first fraction of the bytes may lose the second.
 constexpr float min_relative_gain = 0.1F, negligible_loss = 0.02F;
-// When it changes, each slice's previous rung seems cheaper by this fraction.
-constexpr float previous_rung_discount = 0.15F;
 // Better choices are sought after this many frames, or once this fraction of the weight has moved
 // between slices, or the budget has grown by this factor.
 constexpr int search_interval = 8;
@@ -40,141 +36,196 @@ Resources divide_resources(const Resources& left, const Resources& right) {
   return {left[0] / right[0], left[1] / right[1], left[2] / right[2]};
 }
 
-bool is_within(const Resources& costs, const Resources& capacity) {
-  return costs[0] <= capacity[0] && costs[1] <= capacity[1] && costs[2] <= capacity[2];
+float sum_values(const SliceValues& values, int slice_count) {
+  float sum = 0;
+  for (int slice = 0; slice < slice_count; ++slice) sum += values.get_value(slice);
+  return sum;
 }
 
-void add_resources(const Resources& term, float factor, Resources& sum) {
-  for (std::size_t index = 0; index < sum.size(); ++index) sum[index] += factor * term[index];
+// Rounds up, so that the shares of all tiles leave nothing to the base layer.
+std::uint16_t compute_share(float value, float sum) {
+  const float fraction = value < sum ? value / sum : 1;
+  return static_cast<std::uint16_t>(std::ceil(TileShares::whole * fraction));
 }
-
-float compute_price(const Resources& costs, const Resources& unit_prices) {
-  return std::inner_product(costs.begin(), costs.end(), unit_prices.begin(), 0.0F);
-}
-
-float get_point_factor(int upsampling_depth) {
-  static_assert(typical_upsampling_factor == 4);
-  return static_cast<float>(1 << 2 * upsampling_depth);
-}
-
-Resources get_costs(const SliceOffer& offer, int slice, const SliceOption& option) {
-  const SliceOffer::Rung& rung = offer.get_rungs()[option.rung_index];
-  const auto form = static_cast<int>(option.form);
-  const float coded_count = rung.point_counts.get_value(slice);
-  const float point_count = coded_count * get_point_factor(option.upsampling_depth);
-  return {rung.sizes[form].get_value(slice),
-          rung.decode_costs[form].get_value(slice) +
-              static_cast<float>(cost_per_upsampled_point) * (point_count - coded_count),
-          point_count};
-}
-
-Resources get_min_prices(const SliceChoice& choice, const Resources& capacity) {
-  const float size_price =
-      min_size_elasticity * choice.loss * capacity[size_resource] / choice.costs[size_resource];
-  return {std::clamp(size_price, min_price, max_price), min_price, min_price};
-}
-
-bool is_worth_change(const SliceChoice& choice, const SliceChoice& next, int slice_count) {
-  const bool is_refinement = std::ranges::equal(
-      std::span(choice.options).first(slice_count), std::span(next.options).first(slice_count),
-      std::less_equal(), &SliceOption::rung_index, &SliceOption::rung_index);
-  const bool saves_bytes =
-      next.costs[size_resource] < (1 - min_relative_gain) * choice.costs[size_resource];
-  const float min_gain = saves_bytes     ? -negligible_loss
-                         : is_refinement ? negligible_loss
-                                         : min_relative_gain;
-  return next.loss < (1 - min_gain) * choice.loss;
-}
-
-// The least of some values for each of four slices, and the index that it came with.
-struct LaneMinimum {
-  void add_values(Float4 candidates, Int4 candidate_indices) {
-    const Int4 is_less = candidates < values;
-    values = is_less ? candidates : values;
-    indices = is_less ? candidate_indices : indices;
-  }
-
-  Float4 values = Float4{} + HUGE_VALF;
-  Int4 indices{};
-};
 
 }  // namespace
 
 const SliceChoice& SliceSelector::update_choice(const SliceOffer& offer, const HeadPose& pose,
                                                 const SliceLimits& limits) {
-  limits_ = limits;
-  for (float& capacity : limits_.budget) capacity = std::clamp(capacity, 1.0F, max_capacity);
-  has_history_ = std::exchange(generation_, offer.get_generation()) == offer.get_generation();
-  compute_slice_weights(offer.get_layout(), pose, weights_);
-  compute_slice_hints(offer, weights_, hints_);
-  const float moved_weight = restore_choice(offer);
-  const bool holds =
-      has_history_ && is_within(choice_.costs, multiply_resources(limits_.budget, hold_factors));
-  const bool have_limits_grown =
-      limits.layer_count > searched_limits_.layer_count ||
-      !is_within(limits_.budget,
-                 multiply_resources(searched_limits_.budget,
-                                    {max_budget_growth, max_budget_growth, max_budget_growth}));
-  if (holds && moved_weight <= max_moved_weight && !have_limits_grown &&
-      ++frames_since_search_ < search_interval)
-    return choice_;
-
-  frames_since_search_ = 0;
-  searched_limits_ = limits_;
-  searched_weights_ = weights_.luma_weights;
-  const SliceChoice best = search_choice(offer, multiply_resources(limits_.budget, fill_factors));
-  if (!holds || is_worth_change(choice_, best, offer.get_layout().slice_count)) choice_ = best;
-  return choice_;
+  start_frame(limits, {});
+  active_streams_.push_back(&attach_offer(0, offer));
+  weigh_streams(pose);
+  update_streams();
+  return get_choice();
 }
 
-SliceChoice SliceSelector::reduce_choice(const SliceOffer& offer, int step) const {
-  Resources unit_prices = divide_resources(prices_, limits_.budget);
+void SliceSelector::update_choice(const TileOffer& offer, const Resources& base_costs,
+                                  const std::optional<HeadPose>& pose, const SliceLimits& limits) {
+  start_frame(limits, base_costs);
+  for (const TileOffer::Entry* tile : offer.get_active_tiles()) {
+    if (tile->slices.get_rungs().empty()) continue;
+    active_streams_.push_back(&attach_offer(tile->box.id, tile->slices));
+    trunk_size_ += tile->slices.get_trunk_size(Form::Key);
+  }
+  totals_ = {.costs = base_costs};
+  // The first tiles then take the weights and prices of the last frame that had slices.
+  if (active_streams_.empty()) return;
+  weigh_streams(pose);
+  area_sum_ = distance_weight_sum_ = 0;
+  for (const Stream* stream : active_streams_) {
+    area_sum_ += sum_values(stream->offer->get_layout().areas, stream->get_slice_count());
+    distance_weight_sum_ += sum_values(stream->weights.distance_weights, stream->get_slice_count());
+  }
+  // A gap between the tiles counts as one more of them.
+  if (!offer.covers_stage()) area_sum_ += area_sum_ / active_streams_.size();
+  const bool has_history = std::ranges::any_of(active_streams_, &Stream::has_history);
+  for (Stream* stream : active_streams_) {
+    assign_shares(*stream);
+    // One new tile is no reason to change the others.
+    if (!has_history || stream->has_history) continue;
+    stream->held_choice = stream->choose_at_prices(limits_, get_unit_prices());
+    stream->has_history = true;
+  }
+  update_streams();
+}
+
+void SliceSelector::refresh_tile(const TileOffer::Entry& tile) {
+  const SliceOffer& offer = tile.slices;
+  const bool is_known = has_stream(tile.box.id);
+  if (is_known && streams_[tile.box.id]->frame_id == offer.get_frame_id() &&
+      streams_[tile.box.id]->generation == offer.get_generation())
+    return;
+  Stream& stream = attach_offer(tile.box.id, offer);
+  weight_scale_.compute_weights(offer.get_layout(), stream.weights);
+  compute_slice_hints(offer, stream.weights, max_octave_, stream.hints);
+  if (!is_known) assign_shares(stream);
+  stream.restore_choice(limits_);
+  SliceMask new_slices = offer.get_new_slices() & get_first_slices(stream.get_slice_count());
+  const bool is_continued = is_known && stream.has_history;
+  if (is_continued && new_slices == 0) return;
+
+  const SliceChoice choice = stream.choose_at_prices(limits_, get_unit_prices());
+  if (!is_continued || stream.held_choice.is_omitted) {
+    stream.held_choice = choice;
+  } else if (!choice.is_omitted) {
+    for (; new_slices != 0; new_slices &= new_slices - 1)
+      stream.held_choice.options[std::countr_zero(new_slices)] =
+          choice.options[std::countr_zero(new_slices)];
+    stream.evaluate_choice(stream.held_choice);
+  }
+}
+
+SliceChoice SliceSelector::reduce_choice(int step, TileId tile_id) const {
+  Resources unit_prices = get_unit_prices();
   unit_prices[size_resource] = std::ldexp(unit_prices[size_resource], step);
-  return choose_at_prices(offer, unit_prices);
+  return get_stream(tile_id).choose_at_prices(limits_, unit_prices);
 }
 
 bool SliceSelector::has_spare_bytes() const {
-  return choice_.costs[size_resource] < min_usage * limits_.budget[size_resource] &&
-         prices_[size_resource] <= 2 * get_min_prices(choice_, limits_.budget)[size_resource];
+  return totals_.costs[size_resource] < min_usage * limits_.budget[size_resource] &&
+         prices_[size_resource] <= 2 * get_min_prices(totals_, limits_.budget)[size_resource];
 }
 
-// Fits the previous choice to this frame. Returns the fraction of the weight that has moved between
-// slices since the last search.
-float SliceSelector::restore_choice(const SliceOffer& offer) {
-  const std::span<const SliceOffer::Rung> rungs = offer.get_rungs().first(count_rungs(offer));
+void SliceSelector::start_frame(const SliceLimits& limits, const Resources& base_costs) {
+  limits_ = limits;
+  for (float& capacity : limits_.budget) capacity = std::clamp(capacity, 1.0F, max_capacity);
+  base_costs_ = base_costs;
+  trunk_size_ = base_costs[size_resource];
+  ++frame_number_;
+  active_streams_.clear();
+}
+
+SliceSelector::Stream& SliceSelector::attach_offer(TileId tile_id, const SliceOffer& offer) {
+  if (tile_id >= streams_.size()) streams_.resize(tile_id + 1);
+  if (!streams_[tile_id]) streams_[tile_id] = std::make_unique<Stream>();
+  Stream& stream = *streams_[tile_id];
+  stream.has_history =
+      stream.generation == offer.get_generation() && stream.frame_number + 1 >= frame_number_;
+  stream.offer = &offer;
+  stream.is_tile = tile_id != 0;
+  stream.frame_number = frame_number_;
+  stream.frame_id = offer.get_frame_id();
+  stream.generation = offer.get_generation();
+  return stream;
+}
+
+void SliceSelector::weigh_streams(const std::optional<HeadPose>& pose) {
+  weight_scale_ = WeightScale(pose, active_streams_.size(), [&](std::size_t index) {
+    return std::tie(active_streams_[index]->offer->get_layout(), active_streams_[index]->weights);
+  });
+  max_octave_ = -HUGE_VALF;
+  for (const Stream* stream : active_streams_)
+    max_octave_ =
+        std::max(max_octave_, find_max_octave(stream->offer->get_layout(), stream->weights));
+  for (Stream* stream : active_streams_)
+    compute_slice_hints(*stream->offer, stream->weights, max_octave_, stream->hints);
+}
+
+void SliceSelector::assign_shares(Stream& stream) const {
+  const int slice_count = stream.get_slice_count();
+  stream.shares = {
+      compute_share(sum_values(stream.offer->get_layout().areas, slice_count), area_sum_),
+      compute_share(sum_values(stream.weights.distance_weights, slice_count),
+                    distance_weight_sum_)};
+}
+
+void SliceSelector::update_streams() {
+  for (Stream* stream : active_streams_) stream->restore_choice(limits_);
+  totals_ = sum_choices(&Stream::held_choice);
+  const bool holds = active_streams_.front()->has_history &&
+                     is_within(totals_.costs, multiply_resources(limits_.budget, hold_factors));
+  const bool have_limits_grown =
+      limits_.layer_count > searched_limits_.layer_count ||
+      !is_within(limits_.budget,
+                 multiply_resources(searched_limits_.budget,
+                                    {max_budget_growth, max_budget_growth, max_budget_growth}));
+  if (holds && measure_moved_weight() <= max_moved_weight && !have_limits_grown &&
+      ++frames_since_search_ < search_interval)
+    return;
+
+  frames_since_search_ = 0;
+  searched_limits_ = limits_;
+  for (Stream* stream : active_streams_) stream->searched_weights = stream->weights.luma_weights;
+  const ChoiceTotals best = search_choice(multiply_resources(limits_.budget, fill_factors));
+  if (holds && !is_worth_change(best)) return;
+  totals_ = best;
+  for (Stream* stream : active_streams_) stream->held_choice = stream->best_choice;
+}
+
+// Returns the fraction of the weight that has moved between slices since the last search.
+float SliceSelector::measure_moved_weight() const {
   float weight_sum = 1e-30F, moved_weight = 0;
-  for (int slice = 0; slice < offer.get_layout().slice_count; ++slice) {
-    SliceOption& option = choice_.options[slice];
-    option.rung_index = std::min<int>(option.rung_index, std::ssize(rungs) - 1);
-    // Half of the size is a margin against flicker at the limit of the resolution.
-    while (option.rung_index > 0 &&
-           2 * rungs[option.rung_index].node_size < weights_.min_node_sizes.get_value(slice))
-      --option.rung_index;
-    option.upsampling_depth =
-        std::min(option.upsampling_depth, rungs[option.rung_index].role.upsampling_depth);
-    if (option.form == Form::Delta && !limits_.allows_deltas) option.form = Form::Key;
-    const float weight = weights_.luma_weights.get_value(slice);
-    weight_sum += weight;
-    moved_weight += std::abs(weight - searched_weights_.get_value(slice));
+  for (const Stream* stream : active_streams_) {
+    for (int slice = 0; slice < stream->get_slice_count(); ++slice) {
+      const float weight = stream->weights.luma_weights.get_value(slice);
+      weight_sum += weight;
+      moved_weight += std::abs(weight - stream->searched_weights.get_value(slice));
+    }
   }
-  evaluate_choice(offer, choice_);
   return moved_weight / weight_sum;
 }
 
-SliceChoice SliceSelector::search_choice(const SliceOffer& offer, const Resources& capacity) {
+// Sets each stream's best_choice.
+ChoiceTotals SliceSelector::search_choice(const Resources& capacity) {
   constexpr int max_tuning_pass_count = 10, max_pass_count = 40;
-  SliceChoice best{.trunk_form = limits_.allows_deltas ? Form::Delta : Form::Key};
-  evaluate_choice(offer, best);
+  for (Stream* stream : active_streams_) stream->best_choice = stream->choose_minimum(limits_);
+  ChoiceTotals best = sum_choices(&Stream::best_choice);
   if (best.costs[size_resource] > capacity[size_resource] ||
       best.costs[point_resource] > capacity[point_resource])
     return best;
   Resources steps = {2, 2, 2}, previous_errors{};
   bool has_choice = false;
   for (int pass = 0; pass < (has_choice ? max_tuning_pass_count : max_pass_count); ++pass) {
-    const SliceChoice trial = choose_at_prices(offer, divide_resources(prices_, capacity));
+    const Resources unit_prices = divide_resources(prices_, capacity);
+    for (Stream* stream : active_streams_)
+      stream->trial_choice = stream->choose_at_prices(limits_, unit_prices);
+    const ChoiceTotals trial = sum_choices(&Stream::trial_choice);
     const Resources usage = divide_resources(trial.costs, capacity);
     const bool is_feasible = is_within(trial.costs, capacity);
-    if (is_feasible && (!has_choice || trial.loss < best.loss)) best = trial;
+    if (is_feasible && (!has_choice || trial.loss < best.loss)) {
+      best = trial;
+      for (Stream* stream : active_streams_) stream->best_choice = stream->trial_choice;
+    }
     has_choice |= is_feasible;
     // A resource that is left over should be nearly free.
     const Resources min_prices = get_min_prices(trial, capacity);
@@ -199,142 +250,68 @@ SliceChoice SliceSelector::search_choice(const SliceOffer& offer, const Resource
   }
   // Prices that found nothing would be far too high for the next budget.
   if (!has_choice) prices_ = {1, 1, 1};
-  spend_remainder(offer, capacity, best);
-  return best;
+  spend_remainder(capacity);
+  return sum_choices(&Stream::best_choice);
 }
 
-// The best form of a rung does not depend on its upsampling depth, so the two are chosen apart.
-SliceChoice SliceSelector::choose_at_prices(const SliceOffer& offer,
-                                            const Resources& unit_prices) const {
-  constexpr int form_shift = 2, rung_shift = 4;
-  const auto [size_price, decode_price, point_price] = unit_prices;
-  const auto is_allowed = [&](Form form) { return form != Form::Delta || limits_.allows_deltas; };
-  const std::span<const SliceOffer::Rung> rungs = offer.get_rungs().first(count_rungs(offer));
-  SliceChoice choice;
-  for (int group = 0; group < offer.get_layout().count_groups(); ++group) {
-    const int first_slice = group * SliceValues::group_size;
-    const Float4 distance_weights = weights_.distance_weights.get_group(group);
-    const Float4 luma_weights = weights_.luma_weights.get_group(group);
-    const Float4 min_node_sizes = weights_.min_node_sizes.get_group(group);
-    Int4 previous_rungs{};
-    for (int lane = 0; lane < SliceValues::group_size; ++lane)
-      previous_rungs[lane] = has_history_ ? choice_.options[first_slice + lane].rung_index : -1;
-    LaneMinimum best;
-    for (int rung_index = 0; rung_index < std::ssize(rungs); ++rung_index) {
-      const SliceOffer::Rung& rung = rungs[rung_index];
-      LaneMinimum best_form, best_depth;
-      for (int form = 0; form < std::ssize(all_forms); ++form) {
-        if (!is_allowed(all_forms[form])) continue;
-        best_form.add_values(size_price * rung.sizes[form].get_group(group) +
-                                 decode_price * rung.decode_costs[form].get_group(group),
-                             Int4{} + (form << form_shift));
-      }
-      for (int depth = 0; depth <= rung.role.upsampling_depth; ++depth) {
-        const float factor = get_point_factor(depth);
-        const float price =
-            point_price * factor +
-            decode_price * static_cast<float>(cost_per_upsampled_point) * (factor - 1);
-        const Float4 values = distance_weights * rung.squared_distances[depth].get_group(group) +
-                              luma_weights * rung.squared_lumas[depth].get_group(group) +
-                              price * rung.point_counts.get_group(group);
-        const float node_size = rung_index + depth == 0 ? HUGE_VALF : rung.node_size / (1 << depth);
-        best_depth.add_values(min_node_sizes <= node_size ? values : HUGE_VALF, Int4{} + depth);
-      }
-      const Float4 values = best_form.values + best_depth.values;
-      best.add_values(previous_rungs == rung_index ? (1 - previous_rung_discount) * values : values,
-                      best_form.indices + best_depth.indices + (rung_index << rung_shift));
-    }
-    for (int lane = 0; lane < SliceValues::group_size; ++lane) {
-      const int index = best.indices[lane];
-      choice.options[first_slice + lane] = {static_cast<std::uint8_t>(index >> rung_shift),
-                                            static_cast<Form>(index >> form_shift & 3),
-                                            static_cast<std::uint8_t>(index & 3)};
-    }
+// Prices leave a remainder, since options are discrete. It goes to the slices with the most loss.
+void SliceSelector::spend_remainder(const Resources& capacity) {
+  constexpr std::ptrdiff_t max_visited_slice_count = 8;
+  losses_.clear();
+  for (int index = 0; index < std::ssize(active_streams_); ++index) {
+    const Stream& stream = *active_streams_[index];
+    for (int slice = 0; slice < stream.get_slice_count() && !stream.best_choice.is_omitted; ++slice)
+      losses_.push_back({stream.get_loss(slice, stream.best_choice.options[slice]), slice, index});
   }
-  choice.trunk_form = std::ranges::min(all_forms, {}, [&](Form form) {
-    return is_allowed(form) ? size_price * offer.get_trunk_size(form) +
-                                  decode_price * offer.get_trunk_decode_cost(form)
-                            : HUGE_VALF;
-  });
-  evaluate_choice(offer, choice);
-  return choice;
-}
-
-// Prices leave a remainder, since options are discrete. It goes to the slices with the most loss,
-// each of which takes the step with the most gain for its price.
-void SliceSelector::spend_remainder(const SliceOffer& offer, const Resources& capacity,
-                                    SliceChoice& choice) const {
-  constexpr int max_visited_slice_count = 8;
-  constexpr float min_remainder_ratio = 0.25F;  // Of an option's gain to its added price.
-  const int slice_count = offer.get_layout().slice_count;
-  std::array<std::pair<float, int>, max_slice_count> losses;
-  for (int slice = 0; slice < slice_count; ++slice)
-    losses[slice] = {get_loss(offer, slice, choice.options[slice]), slice};
-  const auto visited = std::span(losses).first(std::min(slice_count, max_visited_slice_count));
-  std::ranges::partial_sort(losses.begin(), losses.begin() + std::ssize(visited),
-                            losses.begin() + slice_count, std::greater());
-  const int rung_count = count_rungs(offer);
+  const auto visited =
+      std::span(losses_).first(std::min(std::ssize(losses_), max_visited_slice_count));
+  std::ranges::partial_sort(losses_, losses_.begin() + std::ssize(visited), std::greater());
   const Resources unit_prices = divide_resources(prices_, capacity);
-  for (const auto& [loss, slice] : visited) {
-    SliceOption& best = choice.options[slice];
-    const Resources costs = get_costs(offer, slice, best);
-    add_resources(costs, -1, choice.costs);
-    Resources room = capacity;
-    add_resources(choice.costs, -1, room);
-    const float price = compute_price(costs, unit_prices);
-    float best_ratio = min_remainder_ratio;
-    for (std::uint8_t rung_index = best.rung_index; rung_index < rung_count; ++rung_index) {
-      const SliceOffer::Rung& rung = offer.get_rungs()[rung_index];
-      for (std::uint8_t depth = 0; depth <= rung.role.upsampling_depth; ++depth) {
-        const float gain = loss - get_loss(offer, slice, {rung_index, Form::Key, depth});
-        if (gain <= previous_rung_discount * loss || !is_level_useful(rung, slice, depth)) continue;
-        for (const Form form : all_forms) {
-          const SliceOption option{rung_index, form, depth};
-          const Resources option_costs = get_costs(offer, slice, option);
-          const float ratio =
-              gain / std::max(compute_price(option_costs, unit_prices) - price, 1e-9F);
-          if (ratio <= best_ratio || (form == Form::Delta && !limits_.allows_deltas) ||
-              !is_within(option_costs, room))
-            continue;
-          best_ratio = ratio;
-          best = option;
-        }
-      }
-    }
-    add_resources(get_costs(offer, slice, best), 1, choice.costs);
+  Resources room = capacity;
+  add_resources(sum_choices(&Stream::best_choice).costs, -1, room);
+  for (const SliceLoss& entry : visited) {
+    Stream& stream = *active_streams_[entry.stream_index];
+    stream.improve_slice(limits_, unit_prices, entry.slice, stream.best_choice, room);
   }
-  evaluate_choice(offer, choice);
+  for (Stream* stream : active_streams_) stream->evaluate_choice(stream->best_choice);
 }
 
-void SliceSelector::evaluate_choice(const SliceOffer& offer, SliceChoice& choice) const {
-  Resources costs = {offer.get_trunk_size(choice.trunk_form),
-                     offer.get_trunk_decode_cost(choice.trunk_form), 0};
-  float loss = 0;
-  for (int slice = 0; slice < offer.get_layout().slice_count; ++slice) {
-    add_resources(get_costs(offer, slice, choice.options[slice]), 1, costs);
-    loss += get_loss(offer, slice, choice.options[slice]);
+bool SliceSelector::is_worth_change(const ChoiceTotals& best) const {
+  const bool is_refinement = std::ranges::all_of(active_streams_, [](const Stream* stream) {
+    const int slice_count = stream->get_slice_count();
+    return stream->best_choice.is_omitted <= stream->held_choice.is_omitted &&
+           std::ranges::equal(std::span(stream->held_choice.options).first(slice_count),
+                              std::span(stream->best_choice.options).first(slice_count),
+                              std::less_equal(), &SliceOption::rung_index,
+                              &SliceOption::rung_index);
+  });
+  const bool saves_bytes =
+      best.costs[size_resource] < (1 - min_relative_gain) * totals_.costs[size_resource];
+  const float min_gain = saves_bytes     ? -negligible_loss
+                         : is_refinement ? negligible_loss
+                                         : min_relative_gain;
+  return best.loss < (1 - min_gain) * totals_.loss;
+}
+
+ChoiceTotals SliceSelector::sum_choices(SliceChoice Stream::* choice) const {
+  ChoiceTotals totals{.costs = base_costs_};
+  for (const Stream* stream : active_streams_) {
+    add_resources((stream->*choice).costs, 1, totals.costs);
+    totals.loss += (stream->*choice).loss;
   }
-  choice.costs = costs;
-  choice.loss = loss;
+  return totals;
 }
 
-float SliceSelector::get_loss(const SliceOffer& offer, int slice, const SliceOption& option) const {
-  const SliceOffer::Rung& rung = offer.get_rungs()[option.rung_index];
-  return weights_.distance_weights.get_value(slice) *
-             rung.squared_distances[option.upsampling_depth].get_value(slice) +
-         weights_.luma_weights.get_value(slice) *
-             rung.squared_lumas[option.upsampling_depth].get_value(slice);
+// A tile is a large step from the base layer, so a choice counts as having every trunk.
+Resources SliceSelector::get_min_prices(const ChoiceTotals& totals,
+                                        const Resources& capacity) const {
+  const float size_price = min_size_elasticity * totals.loss * capacity[size_resource] /
+                           std::max(totals.costs[size_resource], trunk_size_);
+  return {std::clamp(size_price, min_price, max_price), min_price, min_price};
 }
 
-bool SliceSelector::is_level_useful(const SliceOffer::Rung& rung, int slice, int depth) const {
-  return weights_.min_node_sizes.get_value(slice) <= rung.node_size / (1 << depth);
-}
-
-int SliceSelector::count_rungs(const SliceOffer& offer) const {
-  const std::span<const SliceOffer::Rung> rungs = offer.get_rungs();
-  const auto end = std::ranges::lower_bound(rungs.subspan(1), limits_.layer_count, {},
-                                            &SliceOffer::Rung::layer_index);
-  return 1 + static_cast<int>(end - rungs.subspan(1).begin());
+Resources SliceSelector::get_unit_prices() const {
+  return divide_resources(prices_, limits_.budget);
 }
 
 }  // namespace voxcast

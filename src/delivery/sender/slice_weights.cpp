@@ -80,23 +80,43 @@ float approximate_log2(float value) {
   return static_cast<float>(std::bit_cast<std::int32_t>(value)) / (1 << 23) - 127;
 }
 
+float compute_octave(const SliceOffer::Layout& layout, const SliceWeights& weights, int slice) {
+  return approximate_log2(weights.distance_weights.get_value(slice) /
+                          (layout.areas.get_value(slice) + 1e-9F));
+}
+
 }  // namespace
 
-void compute_slice_weights(const SliceOffer::Layout& layout, const HeadPose& pose,
-                           SliceWeights& weights) {
-  float weight_sum = weigh_by_pose(layout, pose, weights);
-  float resolution = pose.pixels_per_radian;
-  if (!(resolution > 0 && resolution * resolution / weight_sum < max_distance_scale)) {
-    weight_sum = std::max(weigh_by_area(layout, weights), 1e-6F);
-    resolution = HeadPose().pixels_per_radian;
+float WeightScale::weigh_slices(const SliceOffer::Layout& layout, SliceWeights& weights) const {
+  return pose_ ? weigh_by_pose(layout, *pose_, weights) : weigh_by_area(layout, weights);
+}
+
+bool WeightScale::set_factors(float weight_sum) {
+  const float resolution = pose_.value_or(HeadPose()).pixels_per_radian;
+  if (!pose_) {
+    weight_sum = std::max(weight_sum, 1e-6F);
+  } else if (!(resolution > 0 && resolution * resolution / weight_sum < max_distance_scale)) {
+    pose_.reset();
+    return false;
   }
-  const float distance_scale = resolution * resolution / weight_sum;
-  const float luma_scale = luma_loss_factor / weight_sum;
+  distance_factor_ = resolution * resolution / weight_sum;
+  luma_factor_ = luma_loss_factor / weight_sum;
+  return true;
+}
+
+void WeightScale::scale_weights(const SliceOffer::Layout& layout, SliceWeights& weights) const {
   for (int group = 0; group < layout.count_groups(); ++group) {
-    weights.distance_weights.set_group(group,
-                                       distance_scale * weights.distance_weights.get_group(group));
-    weights.luma_weights.set_group(group, luma_scale * weights.luma_weights.get_group(group));
+    weights.distance_weights.set_group(
+        group, distance_factor_ * weights.distance_weights.get_group(group));
+    weights.luma_weights.set_group(group, luma_factor_ * weights.luma_weights.get_group(group));
   }
+}
+
+float find_max_octave(const SliceOffer::Layout& layout, const SliceWeights& weights) {
+  float max_octave = -HUGE_VALF;
+  for (int slice = 0; slice < layout.slice_count; ++slice)
+    max_octave = std::max(max_octave, compute_octave(layout, weights, slice));
+  return max_octave;
 }
 
 float compute_min_node_size(const Bounds& bounds, const HeadPose& pose) {
@@ -111,21 +131,18 @@ float compute_min_node_size(const Bounds& bounds, const HeadPose& pose) {
 
 // One level of upsampling removes an error in proportion to the squared edge of the nodes, and adds
 // points in inverse proportion. So a weight of 16 times less is worth one level.
-void compute_slice_hints(const SliceOffer& offer, const SliceWeights& weights, SliceHints& hints) {
+void compute_slice_hints(const SliceOffer& offer, const SliceWeights& weights, float max_octave,
+                         SliceHints& hints) {
   constexpr float ranks_per_octave = SliceHint::ranks_per_level / 4.0F;
   const SliceOffer::Layout& layout = offer.get_layout();
   const SliceOffer::Rung& trunk = offer.get_rungs().front();
   const float voxel_size = std::ldexp(trunk.node_size, -trunk.role.node_level);
-  std::array<float, max_slice_count> octaves{};
-  float max_octave = -HUGE_VALF, max_point_count = 1;
-  for (int slice = 0; slice < layout.slice_count; ++slice) {
-    octaves[slice] = approximate_log2(weights.distance_weights.get_value(slice) /
-                                      (layout.areas.get_value(slice) + 1e-9F));
-    max_octave = std::max(max_octave, octaves[slice]);
+  float max_point_count = 1;
+  for (int slice = 0; slice < layout.slice_count; ++slice)
     max_point_count = std::max(max_point_count, trunk.point_counts.get_value(slice));
-  }
   for (int slice = 0; slice < layout.slice_count; ++slice) {
-    const float rank = ranks_per_octave * (max_octave - octaves[slice]);
+    const float rank =
+        ranks_per_octave * std::max(max_octave - compute_octave(layout, weights, slice), 0.0F);
     const float min_size = weights.min_node_sizes.get_value(slice);
     hints[slice].rank = static_cast<int>(std::min<float>(rank, SliceHint::max_rank));
     hints[slice].min_level =

@@ -7,10 +7,7 @@
 #include "codec/ladder.h"
 
 namespace voxcast {
-namespace {
 
-// Returns the units of choice. A slice whose rung is not among the first layer_count layers gets
-// the highest one that is.
 DecodedSlices list_slices(const SliceOffer& offer, const SliceChoice& choice, int layer_count) {
   const std::span<const SliceOffer::Rung> rungs = offer.get_rungs();
   int top_index = 0;
@@ -32,28 +29,19 @@ DecodedSlices list_slices(const SliceOffer& offer, const SliceChoice& choice, in
   return slices;
 }
 
-}  // namespace
-
 UnitSelector::Selection UnitSelector::select_units(const StoredFrame& frame,
                                                    const DecodedSlices& slices,
                                                    const auto& get_form,
                                                    const BlockContent& content) const {
   Selection selection{.content = content, .units = {.frame_id = frame.frame_id}};
   add_base_units(frame, selection.units);
-  for (const SharedLayer& layer : frame.get_prefix().subspan(1)) {
-    for (SliceMask mask = slices[layer->layer_index] & get_first_slices(layer->slices.size());
-         mask != 0; mask &= mask - 1) {
-      const int slice_index = std::countr_zero(mask);
-      FrameUnit unit = make_frame_unit(*layer, slice_index, get_form(*layer, slice_index));
-      if (!is_unit_decodable(unit, layer->reference_time, selection.units,
-                             references_.get_reference()))
-        unit = make_frame_unit(*layer, slice_index, Form::Key);
-      selection.size += unit.payload_size;
-      selection.content.add_unit(unit);
-      selection.units.add_unit(unit);
-      if (unit.form == Form::Delta) selection.delta_layer_mask |= 1U << unit.layer_index;
-    }
-  }
+  add_decodable_units(frame.get_prefix().subspan(1), slices, get_form, references_.get_reference(),
+                      selection.units, [&](const FrameUnit& unit) {
+                        selection.size += unit.payload_size;
+                        selection.content.add_unit(unit);
+                        if (unit.form == Form::Delta)
+                          selection.delta_layer_mask |= 1U << unit.layer_index;
+                      });
   return selection;
 }
 
@@ -71,12 +59,11 @@ SelectedDetail UnitSelector::add_detail_units(const StoredFrame& frame, const Le
 SelectedDetail UnitSelector::add_detail_units(const StoredFrame& frame, const SliceOffer& offer,
                                               const SliceSelector& selector, DetailLimit limit,
                                               BlockContent& content) {
-  constexpr int max_reduction_step = 12;
   const int layer_count = std::min(limit.layer_count, frame.prefix_layer_count);
   const int trunk_layer_count = offer.get_rungs().front().layer_index + 1;
   SliceChoice choice = selector.get_choice();
   const auto get_form = [&](const EncodedLayer& layer, int slice_index) {
-    return layer.slices.size() > 1 ? choice.options[slice_index].form : choice.trunk_form;
+    return get_chosen_form(choice, layer, slice_index);
   };
   for (int step = 0; step < max_reduction_step;) {
     const Selection selection =
@@ -90,7 +77,7 @@ SelectedDetail UnitSelector::add_detail_units(const StoredFrame& frame, const Sl
       return {selection.size, step > 0};
     }
     if (selection.content.layer_end <= trunk_layer_count) break;
-    choice = selector.reduce_choice(offer, ++step);
+    choice = selector.reduce_choice(++step);
   }
   return {add_level(frame, trunk_layer_count, choice.trunk_form, limit.size, content).size, true};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "delivery/sender/level_selector.h"
 #include "delivery/sender/reference_tracker.h"
 #include "delivery/sender/slice_selector.h"
@@ -12,6 +14,35 @@ void add_base_units(const StoredFrame& frame, auto& units) {
     units.add_unit(make_frame_unit(*frame.layers[0], slice_index, Form::Key));
   }
 }
+
+// Returns the units of choice. A slice whose rung is not among the first layer_count layers gets
+// the highest one that is.
+DecodedSlices list_slices(const SliceOffer& offer, const SliceChoice& choice, int layer_count);
+
+inline Form get_chosen_form(const SliceChoice& choice, const EncodedLayer& layer, int slice_index) {
+  return layer.slices.size() > 1 ? choice.options[slice_index].form : choice.trunk_form;
+}
+
+// Adds slices of layers to units, and calls visit(FrameUnit) for each. It has the form of
+// get_form(layer, slice index) if that decodes after reference, and otherwise the key form.
+void add_decodable_units(std::span<const SharedLayer> layers, const DecodedSlices& slices,
+                         const auto& get_form, const DecodedUnits& reference, DecodedUnits& units,
+                         const auto& visit) {
+  for (const SharedLayer& layer : layers) {
+    for (SliceMask mask = slices[layer->layer_index] & get_first_slices(layer->slices.size());
+         mask != 0; mask &= mask - 1) {
+      const int slice_index = std::countr_zero(mask);
+      FrameUnit unit = make_frame_unit(*layer, slice_index, get_form(*layer, slice_index));
+      if (!is_unit_decodable(unit, layer->reference_time, units, reference))
+        unit = make_frame_unit(*layer, slice_index, Form::Key);
+      units.add_unit(unit);
+      visit(unit);
+    }
+  }
+}
+
+// A frame that exceeds its limit is chosen again at up to 2 to this power of the price of bytes.
+inline constexpr int max_reduction_step = 12;
 
 // Bounds the detail of one frame.
 struct DetailLimit {

@@ -6,6 +6,7 @@
 
 #include "core/display_timing.h"
 #include "core/random.h"
+#include "delivery/receiver/playout_delay.h"
 
 namespace voxcast {
 namespace {
@@ -28,6 +29,13 @@ constexpr Duration max_base_layer_wait = 4ms;
 constexpr Duration min_merge_slack = 70ms;
 // Detail waits at least this long for its layers, which covers a repair on the backbone.
 constexpr Duration min_detail_wait = 60ms;
+
+// Twenty tiles arrive in about a hundred parts, so a sender polls for them.
+constexpr Duration tile_poll_interval = 4ms;
+// See TileLimits::batch_duration. Each block needs parity for a whole burst of losses, so a path
+// with at least this fraction of parity gets fewer blocks.
+constexpr Duration tile_batch_duration = 8ms, lossy_tile_batch_duration = 24ms;
+constexpr double min_lossy_parity_fraction = 0.02;
 
 }  // namespace
 
@@ -69,6 +77,8 @@ void ViewerSender::reset_frames(int resumed_layer_count) {
   first_detail_index_ = std::max<std::uint64_t>(store_->get_frames().get_end_index(), 1) - 1;
   frames_awaiting_detail_.clear();
   unit_selector_ = {};
+  tile_scheduler_.reset();
+  tile_poll_time_ = no_timeout;
   newest_capture_time_ = ClusterTime::min();
 }
 
@@ -99,7 +109,8 @@ TimePoint ViewerSender::queue_frames(TimePoint now) {
   TimePoint timeout = no_timeout;
   while (timeout == no_timeout && !frames_awaiting_detail_.empty())
     timeout = queue_waiting_frame(now);
-  return timeout;
+  if (now >= tile_poll_time_) tile_poll_time_ = queue_tiles(now);
+  return std::min(timeout, tile_poll_time_);
 }
 
 // Queues what is due of the first frame that awaits detail. Returns until when it waits for more
@@ -150,6 +161,7 @@ void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) 
   const ViewerReport& report = *feedback.viewer_report;
   if (report.reduced_frame && report.reduced_frame != report_.reduced_frame) {
     unit_selector_.reduce_frame(*report.reduced_frame);
+    if (tile_scheduler_) tile_scheduler_->reduce_frame(*report.reduced_frame);
   }
   level_selector_.set_max_point_count(report.max_point_count);
   limits_.other_stream_count = report.other_stream_count;
@@ -159,8 +171,10 @@ void ViewerSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) 
 
 void ViewerSender::handle_abandoned_layer(const AbandonedLayer& layer) {
   if (!store_->get_frames().contains(layer.frame_index)) return;
-  unit_selector_.reduce_frame({store_->get_frames()[layer.frame_index].frame_id.capture_time,
-                               static_cast<std::uint8_t>(layer.layer_index)});
+  const ReducedFrame frame{store_->get_frames()[layer.frame_index].frame_id.capture_time,
+                           static_cast<std::uint8_t>(layer.layer_index)};
+  unit_selector_.reduce_frame(frame);
+  if (tile_scheduler_) tile_scheduler_->reduce_frame(frame);
 }
 
 // A packet for the audio alone would cost as much CPU as the frame that was skipped.
@@ -217,7 +231,11 @@ int ViewerSender::get_target_layer_count(const StoredFrame& frame) const {
 }
 
 void ViewerSender::update_level(std::uint64_t frame_index) {
-  const CostSample sample = find_cost_sample(store_->get_frames(), frame_index);
+  const StoredFrame& frame = store_->get_frames()[frame_index];
+  const bool was_tiled = std::exchange(is_tiled_, has_tiles(frame));
+  if (is_tiled_ != was_tiled) slice_layer_count_ = 0;
+  const CostSample sample =
+      is_tiled_ ? CostSample{&frame} : find_cost_sample(store_->get_frames(), frame_index);
   is_detail_arriving_ =
       sample.frame->prefix_layer_count > 1 || !store_->get_frames().contains(frame_index - 1);
   level_selector_.add_frame(*sample.frame, sample.scale);
@@ -232,9 +250,11 @@ void ViewerSender::update_level(std::uint64_t frame_index) {
   max_content_rate_ = to_wire_rate(level_selector_.get_max_size(decode_cost), interval);
   next_layer_rate_ =
       to_wire_rate(level_selector_.get_next_size(last_layer_count_, decode_cost), interval);
-  if (slice_layer_count_ > 0) {
+  if (is_tiled_ && !slice_selector_) slice_selector_ = std::make_unique<SliceSelector>();
+  if (slice_layer_count_ > 0 || is_tiled_) {
     // Slices raise the rate in small steps.
-    next_layer_rate_ = to_wire_rate(get_selected_size(), interval);
+    next_layer_rate_ = to_wire_rate(
+        is_tiled_ ? slice_selector_->get_demanded_size() : get_selected_size(), interval);
     max_content_rate_ = (slice_selector_->has_spare_bytes() ? 1.1 : 2) * next_layer_rate_;
   }
   const TransmitCounters& counters = transmitter_.get_counters();
@@ -258,15 +278,17 @@ void ViewerSender::divide_budget() {
   const double size = budget_.get_mean_size();
   const double preferred_size = size * (1 - std::min(policy.get_parity_fraction(), max_fraction));
   repeats_audio_ = loss_ratio > 1;
-  const bool prefers_key_forms =
-      loss_ratio > 1 && rate_ratio > 1 && unit_selector_.has_recent_loss();
+  const bool prefers_key_forms = loss_ratio > 1 && rate_ratio > 1 &&
+                                 (is_tiled_ ? tile_scheduler_ && tile_scheduler_->has_recent_loss()
+                                            : unit_selector_.has_recent_loss());
   level_selector_.update_level(make_frame_cost(size), prefers_key_forms, preferred_size);
   update_slice_limits(prefers_key_forms);
   // A level above preferred_size displaces parity.
   const double displaced_size = get_selected_size() - preferred_size;
   const double parity_size = std::max(max_fraction * size - std::max(displaced_size, 0.0), 0.0);
+  max_parity_count_ = parity_size / fragment_size;
   transmitter_.set_parity_options(
-      {.max_packet_count = parity_size / fragment_size, .defers_base_parity = true});
+      {.max_packet_count = max_parity_count_, .defers_base_parity = true});
 }
 
 // A viewer with a head pose gets a rung for each slice as soon as it can afford the trunk.
@@ -275,10 +297,11 @@ void ViewerSender::update_slice_limits(bool prefers_key_forms) {
   if (!report_.head_pose || level_selector_.get_level() < trunk_layer_count ||
       options_.layer_limit <= trunk_layer_count) {
     slice_layer_count_ = 0;
-    return;
+    if (!is_tiled_) return;
+  } else {
+    if (!slice_selector_) slice_selector_ = std::make_unique<SliceSelector>();
+    slice_layer_count_ = std::max(slice_layer_count_, trunk_layer_count + 1);
   }
-  if (!slice_selector_) slice_selector_ = std::make_unique<SliceSelector>();
-  slice_layer_count_ = std::max(slice_layer_count_, trunk_layer_count + 1);
   const FrameCost budget = make_frame_cost(level_selector_.get_size_budget());
   slice_limits_ = {
       .budget = {static_cast<float>(budget.size), static_cast<float>(budget.decode_cost),
@@ -296,9 +319,7 @@ void ViewerSender::choose_slices(WaitingFrame& waiting) {
   slice_limits_.layer_count = std::min<int>(options_.layer_limit, frame.layers[0]->layer_count);
   const SliceChoice& choice =
       slice_selector_->update_choice(*offer, *report_.head_pose, slice_limits_);
-  const std::span options = std::span(choice.options).first(offer->get_layout().slice_count);
-  const int top_rung_index = std::ranges::max(options, {}, &SliceOption::rung_index).rung_index;
-  slice_layer_count_ = offer->get_rungs()[top_rung_index].layer_index + 1;
+  slice_layer_count_ = slice_selector_->get_stream().count_layers(choice);
   waiting.has_slice_choice = true;
 }
 
@@ -306,7 +327,7 @@ void ViewerSender::choose_slices(WaitingFrame& waiting) {
 double ViewerSender::get_selected_size() const {
   const double level_size = level_selector_.get_mean_size(level_selector_.get_level());
   const double slice_size =
-      slice_layer_count_ > 0 ? slice_selector_->get_choice().costs[size_resource] : 0;
+      slice_layer_count_ > 0 || is_tiled_ ? slice_selector_->get_totals().costs[size_resource] : 0;
   return slice_size > 0 ? slice_size : level_size;
 }
 
@@ -319,7 +340,9 @@ void ViewerSender::resume_level(int layer_count) {
   const double max_rate = resumed_frame_size_ > 0
                               ? to_wire_rate(resumed_frame_size_, store_->get_frame_interval())
                               : unlimited_rate;
-  budget_.resume_rate(std::min(compute_wire_rate(layer_count - 0.5), max_rate));
+  const bool had_tiles = is_tiled_ && resumed_frame_size_ > 0;
+  budget_.resume_rate(had_tiles ? max_rate
+                                : std::min(compute_wire_rate(layer_count - 0.5), max_rate));
 }
 
 double ViewerSender::compute_wire_rate(double level) const {
@@ -341,6 +364,13 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
     return;
   }
 
+  if (has_tiles(frame)) {
+    batched_layer_count_ = 0;
+    const bool has_detail = is_newest && open_tiled_frame(frame_index, backlog);
+    if (has_detail) tile_poll_time_ = std::min(tile_poll_time_, now);
+    return queue_base_layer(frame_index, !has_detail);
+  }
+  if (tile_scheduler_ && is_newest) tile_scheduler_->skip_frame();
   const bool needs_detail = is_newest && frame_index >= first_detail_index_ &&
                             level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
                             is_detail_arriving_;
@@ -378,12 +408,76 @@ void ViewerSender::queue_remaining_layers(TimePoint now, const WaitingFrame& wai
             : unit_selector_.add_detail_units(frame, level_selector_, limit, content);
   budget_.charge_detail(detail.size);
   // A growing backlog removes the parity before any detail.
-  ParityOptions parity = transmitter_.get_parity_policy().get_options();
-  parity.max_packet_count =
-      std::clamp((limit.size - detail.size) / fragment_size, 0.0, parity.max_packet_count);
-  transmitter_.set_parity_options(parity);
+  limit_parity(std::min((limit.size - detail.size) / fragment_size,
+                        transmitter_.get_parity_policy().get_options().max_packet_count));
   cut_frame_count_ += detail.is_cut;
   if (content.layer_end > 0) queue_block(content);
+}
+
+void ViewerSender::limit_parity(double max_packet_count) {
+  ParityOptions parity = transmitter_.get_parity_policy().get_options();
+  parity.max_packet_count = std::max(max_packet_count, 0.0);
+  transmitter_.set_parity_options(parity);
+}
+
+// Chooses from the newest frame of each tile, since this one's are still being encoded. Returns
+// false if the frame gets no tile.
+bool ViewerSender::open_tiled_frame(std::uint64_t frame_index, const Backlog& backlog) {
+  if (!tile_scheduler_) tile_scheduler_ = std::make_unique<TileScheduler>();
+  const bool needs_detail = frame_index >= first_detail_index_ && options_.layer_limit > 1;
+  if (!needs_detail || budget_.get_detail_limit(backlog) <= 0) {
+    cut_frame_count_ += needs_detail;
+    tile_scheduler_->skip_frame();
+    return false;
+  }
+  const SliceTotals& base = store_->get_frames()[frame_index].sum_slices(0);
+  const Resources base_costs = {static_cast<float>(base.sizes[0]),
+                                static_cast<float>(base.decode_costs[0]),
+                                static_cast<float>(base.point_count)};
+  slice_limits_.layer_count = options_.layer_limit;
+  slice_selector_->update_choice(store_->get_tile_offer(), base_costs, report_.head_pose,
+                                 slice_limits_);
+  return tile_scheduler_->open_frame(*store_, frame_index, *slice_selector_);
+}
+
+// Returns when to call it again.
+TimePoint ViewerSender::queue_tiles(TimePoint now) {
+  const RingBuffer<StoredFrame>& frames = store_->get_frames();
+  for (std::size_t position = 0; position < tile_scheduler_->count_open_frames();) {
+    const std::uint64_t frame_index = tile_scheduler_->get_frame_index(position);
+    if (!frames.contains(frame_index) || !is_frame_sendable(now, frames[frame_index]) ||
+        options_.layer_limit <= 1) {
+      tile_scheduler_->close_frame(position);
+      continue;
+    }
+    const TileLimits limits = get_tile_limits(now, frames[frame_index]);
+    const std::optional<ScheduledTiles> tiles =
+        tile_scheduler_->poll_block(now, *store_, position, limits, *slice_selector_);
+    position += !tiles || !tiles->content.is_last;
+    if (!tiles) continue;
+    budget_.charge_detail(tiles->size, tiles->previous_size);
+    const double share = std::min(tiles->size / get_selected_size(), 1.0);
+    limit_parity(std::min((limits.size - tiles->previous_size - tiles->size) / fragment_size,
+                          std::ceil(share * std::floor(max_parity_count_))));
+    cut_frame_count_ += tiles->is_cut;
+    queue_block(tiles->content);
+  }
+  return tile_scheduler_->count_open_frames() > 0 ? now + tile_poll_interval : no_timeout;
+}
+
+TileLimits ViewerSender::get_tile_limits(TimePoint now, const StoredFrame& frame) const {
+  const Backlog backlog = get_backlog(now, frame);
+  const TimePoint deadline = frame.local_capture_time + report_.deadline_age -
+                             transmitter_.get_link().min_round_trip_time / 2 - tile_poll_interval;
+  const bool is_lossy =
+      transmitter_.get_parity_policy().get_parity_fraction() >= min_lossy_parity_fraction;
+  return {.layer_count = options_.layer_limit,
+          .size = budget_.get_detail_limit(backlog),
+          .batch_duration = is_lossy ? lossy_tile_batch_duration : tile_batch_duration,
+          .playout_deadline = deadline - max_playout_lateness,
+          .expiry_deadline = std::max(deadline - store_->get_frame_interval() / 2,
+                                      frame.arrival_time + min_detail_wait),
+          .earliest_capture_time = options_.earliest_capture_time};
 }
 
 }  // namespace voxcast

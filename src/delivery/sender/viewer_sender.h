@@ -7,14 +7,15 @@
 #include "delivery/sender/byte_budget.h"
 #include "delivery/sender/level_selector.h"
 #include "delivery/sender/sender_base.h"
-#include "delivery/sender/unit_selector.h"
+#include "delivery/sender/tile_scheduler.h"
 
 namespace voxcast {
 
 // Sends each frame to a viewer as two blocks: the base layer as soon as it is stored, and the
-// detail once the layers of the viewer's level are. A small frame is one block. This class
-// schedules the blocks; its members decide what they hold. The level follows the link and the
-// decoder slowly, and the limit on bytes in flight cuts single frames at once.
+// detail once the layers of the viewer's level are. A small frame is one block, and tiles follow
+// their base layer as they arrive. This class schedules the blocks; its members decide what they
+// hold. The level follows the link and the decoder slowly, and the limit on bytes in flight cuts
+// single frames at once.
 class ViewerSender final : public SenderBase {
  public:
   ViewerSender(Transport& transport, ConnectionId connection, const FrameStore& store,
@@ -66,6 +67,10 @@ class ViewerSender final : public SenderBase {
   TimePoint queue_waiting_frame(TimePoint now);
   TimePoint get_detail_deadline(TimePoint now, std::uint64_t frame_index) const;
   void queue_remaining_layers(TimePoint now, const WaitingFrame& waiting);
+  bool open_tiled_frame(std::uint64_t frame_index, const Backlog& backlog);
+  TimePoint queue_tiles(TimePoint now);
+  TileLimits get_tile_limits(TimePoint now, const StoredFrame& frame) const;
+  void limit_parity(double max_packet_count);
 
   ByteBudget budget_;
   RateLimits limits_;
@@ -75,7 +80,12 @@ class ViewerSender final : public SenderBase {
   LevelSelector level_selector_;
   BlockMergePolicy merge_policy_;
   UnitSelector unit_selector_;
-  std::unique_ptr<SliceSelector> slice_selector_;  // Null until the viewer sends a head pose.
+  std::unique_ptr<SliceSelector>
+      slice_selector_;  // Null until the viewer sends a head pose, or gets tiles.
+  std::unique_ptr<TileScheduler> tile_scheduler_;  // Null until a frame has tiles.
+  TimePoint tile_poll_time_ = no_timeout;
+  bool is_tiled_ = false;        // The newest frame is.
+  double max_parity_count_ = 0;  // For all blocks of a frame.
   SliceLimits slice_limits_;
   // The layers that the slices' rungs need. 0 while level_selector_'s level applies to all slices.
   int slice_layer_count_ = 0;

@@ -16,6 +16,12 @@ constexpr std::uint8_t has_capture_bound_flag = 4;
 constexpr std::uint8_t has_hints_flag = 8;
 constexpr std::uint8_t has_tile_id_flag = 16;
 
+// Stands in place of the layer count.
+constexpr int tile_block_code = max_layer_count + 1;
+// Below the unit count of a tile's layer. A role is omitted if the layer had it in an earlier tile.
+constexpr int has_role_flag = 1, is_sliced_flag = 2, unit_count_shift = 2;
+constexpr Duration max_tile_time_offset = 1s;
+
 constexpr Duration uncertainty_unit = 100us;
 constexpr std::int64_t unknown_uncertainty = UINT16_MAX;
 
@@ -65,15 +71,17 @@ void write_hints(ByteWriter& writer, std::span<const SliceHint> hints) {
   }
 }
 
-bool read_hints(ByteReader& reader, std::vector<SliceHint>& hints) {
-  hints.resize(reader.read_varint<std::size_t>(max_slice_count));
-  for (SliceHint& hint : hints) {
+// Appends to hints, and returns by how many.
+std::uint8_t read_hints(ByteReader& reader, std::vector<SliceHint>& hints) {
+  const auto count = reader.read_varint<std::uint8_t>(max_slice_count);
+  hints.resize(hints.size() + count);
+  for (SliceHint& hint : std::span(hints).last(count)) {
     const auto bits = reader.read<std::uint8_t>();
     hint.rank = bits >> 2;
     hint.min_level = bits & 3;
     hint.area = reader.read<std::uint8_t>();
   }
-  return hints.size() > 1;
+  return count;
 }
 
 // A slice's bounds are rarely different from those in the layer before.
@@ -109,6 +117,39 @@ void read_slice_descriptions(ByteReader& reader, BlockHeader& header) {
   header.slice_table.assign(table.begin(), table.end());
 }
 
+void write_units(ByteWriter& writer, const BlockHeader& header, std::size_t first_index,
+                 std::size_t count) {
+  for (std::size_t index = first_index; index < first_index + count; ++index) {
+    const FrameUnit& unit = header.units[index];
+    writer.write_varint(get_unit_tag(unit));
+    if (unit.form == Form::Delta)
+      writer.write_varint(unit.reference_slices ^ get_slice_bit(unit.slice_index));
+    writer.write_varint(unit.point_count);
+    writer.write_varint(header.payload_sizes[header.audio.size() + index]);
+  }
+}
+
+// unit has the fields that the units of one layer share.
+bool read_units(ByteReader& reader, FrameUnit unit, int unit_count, BlockHeader& header) {
+  if (unit_count == 0 || unit_count > form_count * unit.slice_count) return false;
+  int previous_tag = -1;
+  for (int index = 0; index < unit_count; ++index) {
+    const int tag = reader.read_varint<std::uint8_t>(form_count * unit.slice_count - 1);
+    unit.slice_index = static_cast<std::uint8_t>(tag / form_count);
+    unit.form = all_forms[tag % form_count];
+    unit.reference_slices = unit.form == Form::Delta
+                                ? reader.read_varint<SliceMask>() ^ get_slice_bit(unit.slice_index)
+                                : 0;
+    unit.point_count = reader.read_varint<std::uint32_t>();
+    unit.payload_size = reader.read_varint<std::uint32_t>(max_fragment_count * fragment_size);
+    if (tag <= previous_tag || unit.payload_size == 0) return false;
+    previous_tag = tag;
+    header.units.push_back(unit);
+    header.payload_sizes.push_back(unit.payload_size);
+  }
+  return true;
+}
+
 void write_layers(ByteWriter& writer, const BlockHeader& header) {
   writer.write<std::uint64_t>(header.frame_id.stream_id);
   write_capture_time(writer, header.frame_id.capture_time);
@@ -129,15 +170,8 @@ void write_layers(ByteWriter& writer, const BlockHeader& header) {
     writer.write<float>(layer.voxel_size);
     writer.write_varint(header.units[unit_index].slice_count);
     writer.write_varint(layer.unit_count);
-    for (const auto end_index = unit_index + layer.unit_count; unit_index < end_index;
-         ++unit_index) {
-      const FrameUnit& unit = header.units[unit_index];
-      writer.write_varint(get_unit_tag(unit));
-      if (unit.form == Form::Delta)
-        writer.write_varint(unit.reference_slices ^ get_slice_bit(unit.slice_index));
-      writer.write_varint(unit.point_count);
-      writer.write_varint(header.payload_sizes[header.audio.size() + unit_index]);
-    }
+    write_units(writer, header, unit_index, layer.unit_count);
+    unit_index += layer.unit_count;
   }
   if (!header.bounds.empty()) write_slice_descriptions(writer, header);
 }
@@ -151,26 +185,9 @@ bool read_layer(ByteReader& reader, BlockHeader& header) {
   const float voxel_size = read_finite_float(reader);
   const auto slice_count = reader.read_varint<std::uint8_t>(max_slice_count);
   const auto unit_count = reader.read_varint<std::uint8_t>(form_count * slice_count);
-  if (unit_count == 0) return false;
   header.layers.push_back({voxel_size, unit_count});
-  int previous_tag = -1;
-  for (int index = 0; index < unit_count; ++index) {
-    const int tag = reader.read_varint<std::uint8_t>(form_count * slice_count - 1);
-    FrameUnit unit{.layer_index = layer_index,
-                   .slice_index = static_cast<std::uint8_t>(tag / form_count),
-                   .slice_count = slice_count,
-                   .form = all_forms[tag % form_count],
-                   .role = *role};
-    if (unit.form == Form::Delta)
-      unit.reference_slices = reader.read_varint<SliceMask>() ^ get_slice_bit(unit.slice_index);
-    unit.point_count = reader.read_varint<std::uint32_t>();
-    unit.payload_size = reader.read_varint<std::uint32_t>(max_fragment_count * fragment_size);
-    if (tag <= previous_tag || unit.payload_size == 0) return false;
-    previous_tag = tag;
-    header.units.push_back(unit);
-    header.payload_sizes.push_back(unit.payload_size);
-  }
-  return true;
+  return read_units(reader, {.layer_index = layer_index, .slice_count = slice_count, .role = *role},
+                    unit_count, header);
 }
 
 bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header) {
@@ -186,11 +203,99 @@ bool read_layers(ByteReader& reader, int block_layer_count, BlockHeader& header)
     header.tile_id = reader.read_varint<TileId>(max_tile_count - 1);
   header.is_last = (flags & is_last_flag) != 0;
   if ((flags & has_capture_bound_flag) != 0) header.capture_bound = read_capture_bound(reader);
-  if ((flags & has_hints_flag) != 0 && !read_hints(reader, header.hints)) return false;
+  if ((flags & has_hints_flag) != 0 && read_hints(reader, header.hints) < 2) return false;
   for (int offset = 0; offset < block_layer_count; ++offset) {
     if (!read_layer(reader, header)) return false;
   }
   if ((flags & has_bounds_flag) != 0) read_slice_descriptions(reader, header);
+  return true;
+}
+
+using LayerRoles = std::array<std::optional<LayerRole>, max_layer_count>;
+
+void write_tiles(ByteWriter& writer, const BlockHeader& header) {
+  writer.write<std::uint64_t>(header.frame_id.stream_id);
+  write_capture_time(writer, header.frame_id.capture_time);
+  writer.write_varint(*header.tile_block_index << 2 | header.omits_late_tile << 1 | header.is_last);
+  writer.write_varint(header.tiles.size());
+  LayerRoles roles;
+  std::size_t layer_offset = 0, unit_index = 0, hint_offset = 0;
+  for (const BlockHeader::Tile& tile : header.tiles) {
+    writer.write_varint(tile.id);
+    writer.write<std::uint64_t>(tile.frame_id.stream_id);
+    writer.write_signed_varint((tile.frame_id.capture_time - header.frame_id.capture_time).count());
+    writer.write_signed_varint((tile.frame_id.capture_time - tile.reference_time).count());
+    writer.write_varint(tile.full_layer_count);
+    writer.write_varint(tile.shares.area);
+    writer.write_varint(tile.shares.view);
+    write_hints(writer, std::span(header.hints).subspan(hint_offset, tile.hint_count));
+    writer.write_varint(tile.layer_count);
+    for (const BlockHeader::Layer& layer :
+         std::span(header.layers).subspan(layer_offset, tile.layer_count)) {
+      const FrameUnit& unit = header.units[unit_index];
+      const bool has_role = std::exchange(roles[unit.layer_index], unit.role) != unit.role;
+      writer.write_varint(unit.layer_index);
+      writer.write_varint(layer.unit_count << unit_count_shift |
+                          (unit.slice_count > 1 ? is_sliced_flag : 0) |
+                          (has_role ? has_role_flag : 0));
+      if (has_role) writer.write_varint(pack_layer_role(unit.role));
+      write_units(writer, header, unit_index, layer.unit_count);
+      unit_index += layer.unit_count;
+    }
+    layer_offset += tile.layer_count;
+    hint_offset += tile.hint_count;
+  }
+}
+
+Duration read_time_offset(ByteReader& reader, Duration max_magnitude) {
+  const Duration offset(reader.read_signed_varint());
+  if (offset <= max_magnitude && offset >= -max_magnitude) return offset;
+  reader.set_failed();
+  return {};
+}
+
+bool read_tile_layers(ByteReader& reader, const BlockHeader::Tile& tile, LayerRoles& roles,
+                      BlockHeader& header) {
+  for (int offset = 0, previous_index = -1; offset < tile.layer_count; ++offset) {
+    const auto layer_index = reader.read_varint<std::uint8_t>(max_layer_count - 1);
+    const int bits = reader.read_varint<std::uint16_t>(((UINT8_MAX + 1) << unit_count_shift) - 1);
+    std::optional<LayerRole>& role = roles[layer_index];
+    if ((bits & has_role_flag) != 0)
+      role = unpack_layer_role(reader.read_varint<std::uint32_t>(), layer_index);
+    const auto unit_count = static_cast<std::uint8_t>(bits >> unit_count_shift);
+    const std::uint8_t slice_count = (bits & is_sliced_flag) != 0 ? tile.hint_count : 1;
+    if (!role || layer_index <= std::exchange(previous_index, layer_index) ||
+        !read_units(reader, {.layer_index = layer_index, .slice_count = slice_count, .role = *role},
+                    unit_count, header))
+      return false;
+    header.layers.push_back({.unit_count = unit_count});
+  }
+  return tile.layer_count > 0;
+}
+
+bool read_tiles(ByteReader& reader, BlockHeader& header) {
+  header.frame_id = {reader.read<std::uint64_t>(), read_capture_time(reader)};
+  const int position = reader.read_varint<std::uint8_t>(4 * max_tile_block_count - 1);
+  header.tile_block_index = static_cast<std::uint8_t>(position >> 2);
+  header.omits_late_tile = (position & 2) != 0;
+  header.is_last = (position & 1) != 0;
+  header.tiles.resize(reader.read_varint<std::size_t>(max_tile_count - 1));
+  LayerRoles roles;
+  for (BlockHeader::Tile& tile : header.tiles) {
+    tile.id = reader.read_varint<TileId>(max_tile_count - 1);
+    tile.frame_id.stream_id = reader.read<std::uint64_t>();
+    tile.frame_id.capture_time =
+        header.frame_id.capture_time + read_time_offset(reader, max_tile_time_offset);
+    tile.reference_time =
+        tile.frame_id.capture_time - read_time_offset(reader, Duration(std::int64_t{1} << 60));
+    tile.full_layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
+    tile.shares = {reader.read_varint<std::uint16_t>(TileShares::whole),
+                   reader.read_varint<std::uint16_t>(TileShares::whole)};
+    tile.hint_count = read_hints(reader, header.hints);
+    tile.layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
+    if (tile.id == 0 || tile.hint_count == 0 || !read_tile_layers(reader, tile, roles, header))
+      return false;
+  }
   return true;
 }
 
@@ -206,6 +311,8 @@ void BlockHeader::clear() {
   slice_table.clear();
   hints.clear();
   payload_sizes.clear();
+  tiles.clear();
+  tile_block_index.reset();
 }
 
 void serialize_block_header(const BlockHeader& header, Bytes& output) {
@@ -217,8 +324,12 @@ void serialize_block_header(const BlockHeader& header, Bytes& output) {
     write_capture_time(writer, header.audio[index].capture_time);
     writer.write_varint(header.payload_sizes[index]);
   }
-  writer.write_varint(header.layers.size());
-  if (!header.layers.empty()) write_layers(writer, header);
+  writer.write_varint(header.tile_block_index ? tile_block_code : header.layers.size());
+  if (header.tile_block_index) {
+    write_tiles(writer, header);
+  } else if (!header.layers.empty()) {
+    write_layers(writer, header);
+  }
   output[0] = static_cast<std::uint8_t>(output.size());
   output[1] = static_cast<std::uint8_t>(output.size() >> 8);
 }
@@ -236,7 +347,9 @@ bool parse_block_header(ByteSpan input, BlockHeader& header) {
     header.audio.push_back({reader.read<std::uint32_t>(), read_capture_time(reader)});
     header.payload_sizes.push_back(reader.read_varint<std::uint32_t>(max_audio_payload_size));
   }
-  const int block_layer_count = reader.read_varint<std::uint8_t>(max_layer_count);
+  const int block_layer_count = reader.read_varint<std::uint8_t>(tile_block_code);
+  if (block_layer_count == tile_block_code)
+    return read_tiles(reader, header) && reader.is_complete();
   if (block_layer_count > 0 && !read_layers(reader, block_layer_count, header)) return false;
   return reader.is_complete();
 }

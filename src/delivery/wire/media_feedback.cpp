@@ -12,11 +12,15 @@ constexpr std::uint8_t has_report_flag = 1;
 constexpr std::uint8_t has_reduced_frame_flag = 2;
 constexpr std::uint8_t has_head_pose_flag = 4;
 constexpr std::uint8_t has_read_delay_flag = 8;
+constexpr std::uint8_t has_intact_tiles_flag = 16;
 
 int make_flags(const MediaFeedback& feedback) {
   const std::optional<ViewerReport>& report = feedback.viewer_report;
   return (report ? has_report_flag : 0) |
          (report && report->reduced_frame ? has_reduced_frame_flag : 0) |
+         (report && report->reduced_frame && report->reduced_frame->intact_tiles != 0
+              ? has_intact_tiles_flag
+              : 0) |
          (report && report->head_pose ? has_head_pose_flag : 0) |
          (feedback.max_read_delay_us > 0 ? has_read_delay_flag : 0);
 }
@@ -30,6 +34,8 @@ void write_report(ByteWriter& writer, const ViewerReport& report) {
   if (report.reduced_frame) {
     write_capture_time(writer, report.reduced_frame->capture_time);
     writer.write_varint(report.reduced_frame->intact_layer_count);
+    if (report.reduced_frame->intact_tiles != 0)
+      writer.write_varint(report.reduced_frame->intact_tiles);
   }
   if (report.head_pose) {
     write_vector3(writer, report.head_pose->position);
@@ -48,8 +54,9 @@ std::optional<ViewerReport> read_report(ByteReader& reader, int flags) {
   report.max_point_count = reader.read_varint<std::uint32_t>();
   report.other_stream_count = reader.read_varint<std::uint8_t>();
   if ((flags & has_reduced_frame_flag) != 0) {
-    report.reduced_frame = {read_capture_time(reader),
-                            reader.read_varint<std::uint8_t>(max_layer_count)};
+    report.reduced_frame = {
+        read_capture_time(reader), reader.read_varint<std::uint8_t>(max_layer_count),
+        (flags & has_intact_tiles_flag) != 0 ? reader.read_varint<TileMask>() : 0};
   }
   if ((flags & has_head_pose_flag) != 0) {
     report.head_pose = {read_vector3(reader), read_vector3(reader), read_finite_float(reader),
@@ -104,8 +111,9 @@ bool parse_media_feedback(ByteSpan message, MediaFeedback& feedback) {
     gap.first_sequence_number = previous.sequence_number - reader.read_varint<std::uint32_t>();
     gap.packet_count = reader.read_varint<std::uint32_t>();
   }
-  const int flags = reader.read_varint(has_report_flag | has_reduced_frame_flag |
-                                       has_head_pose_flag | has_read_delay_flag);
+  const int flags =
+      reader.read_varint(has_report_flag | has_reduced_frame_flag | has_head_pose_flag |
+                         has_read_delay_flag | has_intact_tiles_flag);
   feedback.viewer_report = read_report(reader, flags);
   feedback.max_read_delay_us =
       (flags & has_read_delay_flag) != 0 ? reader.read_varint<std::uint32_t>() : 0;

@@ -149,7 +149,7 @@ class ViewerParityTest : public testing::Test, public TestSession {
 
 TEST_F(ViewerParityTest, KeepsFramesWholeWhereARetransmissionIsLate) {
   run_for(6s);
-  const PlaybackSummary summary = run_for(3s);
+  const SessionSummary summary = run_for(3s);
   EXPECT_GT(summary.frame_rate_hz, 29.5);
   EXPECT_GT(summary.mean_layer_count, test_layer_count - 0.3);
 }

@@ -97,7 +97,7 @@ TEST_F(SliceSelectorTest, AReductionShrinksOneFrameAndKeepsTheChoice) {
   const std::vector<int> rungs = choose_rungs(face_performer(4));
   float size = selector.get_choice().costs[size_resource];
   for (const int step : {4, 8, 16}) {
-    const float reduced_size = selector.reduce_choice(offer, step).costs[size_resource];
+    const float reduced_size = selector.reduce_choice(step).costs[size_resource];
     EXPECT_LT(reduced_size, size);
     size = reduced_size;
   }

@@ -10,7 +10,7 @@ class ViewerSenderTest : public testing::Test, public TestSession {};
 TEST_F(ViewerSenderTest, FollowsTheDeltaChainAtFullDetailWithOneFeedbackPerFrame) {
   run_for(1500ms);
   const std::size_t initial_feedback_count = uplink.sent_message_count;
-  const PlaybackSummary summary = run_for(2s);
+  const SessionSummary summary = run_for(2s);
   EXPECT_NEAR(summary.frame_rate_hz, 30, 0.6);
   EXPECT_EQ(summary.min_layer_count, test_layer_count);
   EXPECT_LT(summary.max_age, 140ms);
@@ -26,7 +26,7 @@ TEST_F(ViewerSenderTest, NeedsOneFeedbackMessageForSeveralFramesOfASlowStream) {
   sender->set_rate_limit(1.8);
   run_for(2s);
   const std::size_t initial_feedback_count = uplink.sent_message_count;
-  const PlaybackSummary summary = run_for(2s);
+  const SessionSummary summary = run_for(2s);
   EXPECT_NEAR(summary.frame_rate_hz, 30, 0.6);
   EXPECT_GE(summary.min_layer_count, 2);
   EXPECT_LE(uplink.sent_message_count - initial_feedback_count, 21u);
@@ -39,7 +39,7 @@ TEST(ViewerSender, UsesThreeQuartersOfASteadyLinkAndHoldsItsLevel) {
     session.downlink.rate_mbps = rate_mbps;
     session.run_for(3s);
     const std::size_t first_index = session.played_frames.size();
-    const PlaybackSummary summary = session.run_for(2s);
+    const SessionSummary summary = session.run_for(2s);
     EXPECT_GT(summary.downlink_mbps, 0.75 * rate_mbps);
     EXPECT_LT(summary.downlink_mbps, 0.95 * rate_mbps);
     for (const PlayedFrame& frame : std::span(session.played_frames).subspan(first_index)) {
@@ -94,7 +94,7 @@ TEST_F(ViewerSenderTest, DoesNotOverestimateALinkThatDeliversInBatches) {
   downlink.rate_mbps = 8;
   downlink.batch_interval = 12ms;
   run_for(4s);
-  const PlaybackSummary summary = run_for(4s);
+  const SessionSummary summary = run_for(4s);
   EXPECT_NEAR(summary.downlink_mbps, 6.8, 0.8);
   EXPECT_GE(summary.min_layer_count, 5);
 }
@@ -102,7 +102,7 @@ TEST_F(ViewerSenderTest, DoesNotOverestimateALinkThatDeliversInBatches) {
 TEST_F(ViewerSenderTest, RepairsRandomLossWithoutLoweringDetail) {
   downlink.loss_probability = uplink.loss_probability = 0.03;
   run_for(4s);
-  const PlaybackSummary summary = run_for(5s);
+  const SessionSummary summary = run_for(5s);
   EXPECT_GT(summary.frame_rate_hz, 29);
   EXPECT_GT(summary.mean_layer_count, test_layer_count - 0.3);
   EXPECT_GT(sender->get_status().lost_packet_count, 100u);
@@ -142,7 +142,7 @@ TEST_F(ViewerSenderTest, SendsOnlyBaseLayerAndAudioWhileFeedbackIsLost) {
   uplink.loss_probability = 1;
   EXPECT_LT(run_for(1s).max_interval, 100ms);
   received_audio.clear();
-  const PlaybackSummary summary = run_for(25s);
+  const SessionSummary summary = run_for(25s);
   EXPECT_GT(summary.frame_rate_hz, 29.9);
   EXPECT_LT(summary.downlink_mbps, 1);
   EXPECT_NEAR(received_audio.size(), 1250, 2);
@@ -156,7 +156,7 @@ TEST(ViewerSender, SendsEveryLayerAtLowFrameRates) {
     TestSession session;
     session.frame_stride = 30 / frame_rate_hz;
     session.run_for(10s);
-    const PlaybackSummary summary = session.run_for(5s);
+    const SessionSummary summary = session.run_for(5s);
     EXPECT_NEAR(summary.frame_rate_hz, frame_rate_hz, 0.01);
     EXPECT_EQ(summary.min_layer_count, test_layer_count) << frame_rate_hz;
   }
@@ -174,7 +174,7 @@ TEST_F(ViewerSenderTest, RecoversFromAnOutageOfTheDownlink) {
 TEST_F(ViewerSenderTest, SettlesBelowAPolicer) {
   downlink.policer_mbps = 6;
   run_for(3s);
-  const PlaybackSummary summary = run_for(10s);
+  const SessionSummary summary = run_for(10s);
   EXPECT_GT(summary.frame_rate_hz, 29);
   EXPECT_GT(summary.downlink_mbps, 4);
   EXPECT_LT(summary.downlink_mbps, 6.6);
@@ -217,7 +217,7 @@ TEST_F(ViewerSenderTest, RestoresDetailAfterAStepInRoundTripTime) {
 TEST_F(ViewerSenderTest, UsesTheDeadlineOfAViewerWithASmallClockErrorOnALongPath) {
   downlink.delay = uplink.delay = 180ms;
   run_for(10s);
-  const PlaybackSummary summary = run_for(2s);
+  const SessionSummary summary = run_for(2s);
   EXPECT_GT(summary.frame_rate_hz, 29);
   EXPECT_EQ(summary.min_layer_count, test_layer_count);
 }
@@ -361,7 +361,7 @@ TEST_F(ViewerSenderTest, SkipsFramesButNoAudioBelowTheRateOfTheBaseLayer) {
   sender->set_rate_limit(0.7);
   run_for(2s);
   received_audio.clear();
-  const PlaybackSummary summary = run_for(2s);
+  const SessionSummary summary = run_for(2s);
   EXPECT_LE(summary.downlink_mbps, 0.7);
   EXPECT_GT(summary.frame_rate_hz, 16);
   EXPECT_LT(summary.max_interval, 100ms);
@@ -375,7 +375,7 @@ TEST_F(ViewerSenderTest, SendsOnlyWhatTheViewersPointLimitAllows) {
   run_for(40ms);
   EXPECT_LE(std::popcount(played_frames.back().slices[6]), 2);
   run_for(1s);
-  const PlaybackSummary summary = run_for(1s);
+  const SessionSummary summary = run_for(1s);
   EXPECT_GE(summary.min_layer_count, 6);
   EXPECT_LT(summary.downlink_mbps, 7);
 }
@@ -451,7 +451,7 @@ TEST_F(ViewerSenderTest, KeepsFifteenFramesASecondIfTheyFitTheAllowance) {
   const double limit_mbps = 0.7 * run_for(2s).downlink_mbps;
   sender->set_rate_limit(limit_mbps);
   run_for(1s);
-  const PlaybackSummary summary = run_for(3s);
+  const SessionSummary summary = run_for(3s);
   EXPECT_GE(summary.frame_rate_hz, 15);
   EXPECT_LE(summary.downlink_mbps, limit_mbps);
 }
