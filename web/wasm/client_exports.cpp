@@ -1,4 +1,5 @@
 // The ViewerClient, for the instance in the client's worker.
+#include "client/decoded_tile.h"
 #include "client/viewer_client.h"
 #include "decode_job.h"
 #include "host_interface.h"
@@ -26,6 +27,8 @@ WASM_IMPORT("addStatusStage") void host_add_status_stage(const char* name, const
 
 namespace voxcast {
 namespace {
+
+std::vector<DecodedTile> decoding_tiles;  // Of the outstanding decode job.
 
 class BrowserTransport final : public Transport {
  public:
@@ -129,7 +132,14 @@ void handle_decode_result(bool has_succeeded, double duration_ms) {
   const std::optional<ScheduledFrame> frame =
       client->handle_decode_result(read_clock(), has_succeeded, from_milliseconds(duration_ms));
   if (!frame) return;
-  host_publish_frame(&*frame, sizeof(*frame),
+  // The display gate reads only the frame. A load test also reads the tiles that follow it.
+  static Bytes description;
+  description.clear();
+  ByteWriter writer(description);
+  writer.write_bytes({reinterpret_cast<const std::uint8_t*>(&*frame), sizeof(*frame)});
+  writer.write_bytes({reinterpret_cast<const std::uint8_t*>(decoding_tiles.data()),
+                      std::span(decoding_tiles).size_bytes()});
+  host_publish_frame(description.data(), description.size(),
                      to_milliseconds(frame->frame_id.capture_time.time_since_epoch()),
                      to_milliseconds(frame->local_capture_time.time_since_epoch()),
                      frame->layer_count, frame->stage_switch_count);
@@ -144,6 +154,7 @@ WASM_EXPORT("publishMedia") double publish_media(bool can_decode) {
   if (const FrameUnits* frame = can_decode ? client->poll_decode_job(client_time) : nullptr) {
     static Bytes job;
     serialize_decode_job(*frame, job);
+    decoding_tiles = describe_tiles(*frame);
     host_start_decode(job.data(), job.size());
   }
   return to_milliseconds(client->get_next_timeout().time_since_epoch());

@@ -21,10 +21,19 @@ inline constexpr const char* sliced_stage_text = R"(
 // for the others. The remaining slices stay on the last unsliced rung.
 inline DecodedSlices select_fine_slices(const FrameLayers& layers, const HeadPose& pose,
                                         bool is_near) {
-  return select_rung(layers, max_layer_count, [&](const EncodedLayer& layer, const auto& slice) {
-    return layer.slices.size() == 1 ||
-           (get_squared_distance(slice.bounds, pose.position) < 2 * 2) == is_near;
-  });
+  const auto first_sliced = std::ranges::find_if(
+      layers, [](const SharedLayer& layer) { return layer->slices.size() > 1; });
+  SliceMask fine_slices = 0;
+  for (std::size_t index = 0; index < (*first_sliced)->slices.size(); ++index) {
+    if ((get_squared_distance((*first_sliced)->slices[index].bounds, pose.position) < 2 * 2) ==
+        is_near)
+      fine_slices |= get_slice_bit(index);
+  }
+  DecodedSlices slices = select_rung({layers.begin(), first_sliced}, max_layer_count);
+  const DecodedSlices top_slices = select_rung(layers, max_layer_count);
+  for (auto index = first_sliced - layers.begin(); index < max_layer_count; ++index)
+    slices[index] = top_slices[index] & fine_slices;
+  return slices;
 }
 
 }  // namespace voxcast

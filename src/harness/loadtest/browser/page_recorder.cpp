@@ -65,7 +65,8 @@ void PageRecorder::handle_display(RunTime time, const nlohmann::json& event) {
   // Its members have fixed widths, so wasm32 and this host lay it out alike.
   ScheduledFrame frame;
   const Bytes description = event.value("description", Bytes());
-  const bool was_decoded = description.size() == sizeof(frame);
+  const bool was_decoded = description.size() >= sizeof(frame) &&
+                           (description.size() - sizeof(frame)) % sizeof(DecodedTile) == 0;
   if (was_decoded) std::memcpy(&frame, description.data(), sizeof(frame));
   DisplayRecord record{.display_time = time,
                        .frame_id = frame.frame_id,
@@ -74,6 +75,11 @@ void PageRecorder::handle_display(RunTime time, const nlohmann::json& event) {
                        .relay_node_index = relay_node_index_,
                        .has_complete_references = was_decoded,
                        .requested_depths = frame.upsampling_depths};
+  if (was_decoded && description.size() > sizeof(frame)) {
+    record.tiles.resize((description.size() - sizeof(frame)) / sizeof(DecodedTile));
+    std::memcpy(record.tiles.data(), &description[sizeof(frame)],
+                description.size() - sizeof(frame));
+  }
   record.point_budget = event.value("pointBudget", record.point_budget);
   if (event.contains("checksum")) record.checksum = event["checksum"].get<std::uint64_t>();
   record_.frames.append_record(record);

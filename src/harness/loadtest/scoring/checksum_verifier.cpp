@@ -22,8 +22,7 @@ ChecksumVerifier::ChecksumVerifier(const StreamRecording& recording,
   for (const ViewerRecord& viewer : viewers) {
     for (const DisplayRecord& frame : viewer.frames.decode_records()) {
       if (!frame.checksum) continue;
-      const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
-      if (!recorded || !recorded->has_slices(frame.slices)) {
+      if (!recording.has_layers_of(frame)) {
         ++unverified_frame_count_;
         continue;
       }
@@ -32,12 +31,20 @@ ChecksumVerifier::ChecksumVerifier(const StreamRecording& recording,
     }
   }
   tbb::parallel_for_each(expected_checksums_, [&](auto& entry) {
-    const auto& [frame_id, slices, point_budget, depths] = entry.first;
+    const auto& [frame_id, slices, point_budget, depths, tiles] = entry.first;
     const Result<FrameLayers> layers = recording.read_layers(*recording.find_frame(frame_id));
     if (!layers) return;
     FrameUnits frame = make_frame_units(*layers, Form::Key, slices);
     frame.point_budget = point_budget;
     frame.upsampling_depths = depths;
+    std::vector<FrameLayers> tile_layers;
+    for (const DecodedTile& tile : tiles) {
+      Result<FrameLayers> recorded = recording.read_layers(*recording.find_frame(tile.frame_id));
+      if (!recorded) return;
+      frame.tiles.push_back(
+          make_frame_units(tile_layers.emplace_back(std::move(*recorded)), Form::Key, tile.slices));
+      frame.tiles.back().upsampling_depths = tile.upsampling_depths;
+    }
     entry.second = compute_expected_checksum(frame);
   });
 }

@@ -20,11 +20,13 @@ class ChecksumVerifier {
   std::size_t get_unverified_frame_count() const { return unverified_frame_count_; }
 
  private:
-  // A decoder's input: the frame, its slices, the point budget and the upsampling depths.
-  using Key = std::tuple<FrameId, DecodedSlices, std::uint32_t, std::optional<UpsamplingDepths>>;
+  // A decoder's input: the frame, its slices, the point budget, the upsampling depths and the
+  // tiles.
+  using Key = std::tuple<FrameId, DecodedSlices, std::uint32_t, std::optional<UpsamplingDepths>,
+                         std::vector<DecodedTile>>;
 
   static Key make_key(const DisplayRecord& frame) {
-    return {frame.frame_id, frame.slices, frame.point_budget, frame.requested_depths};
+    return {frame.frame_id, frame.slices, frame.point_budget, frame.requested_depths, frame.tiles};
   }
 
   // A value is absent if the recorded layers do not decode.

@@ -46,7 +46,7 @@ class FrameSetMeasurer {
     }
   }
 
-  // frames belong to group, and to one stream and cycle.
+  // frames belong to group, and to one stream and cycle. Either all of them have tiles, or none.
   Status measure_frames(const ContentCatalog::FrameGroup& group, const FrameSet& frames) const {
     VOXCAST_RETURN_IF_ERROR(
         run_in_parallel(frames, [&](MatchedFrame* frame) { return screen_frame(*frame); }));
@@ -90,7 +90,64 @@ class FrameSetMeasurer {
         deliveries_.list_on_time_rigs(plan_, frame.stage_index, frame.capture->frame_index));
   }
 
+  Result<TiledCapture> read_capture(const MatchedFrame& frame,
+                                    std::span<const RecordedFrame* const> tiles) const {
+    Result<FrameLayers> layers = recording_.read_layers(*frame.recorded);
+    VOXCAST_RETURN_IF_ERROR(layers);
+    TiledCapture capture{
+        .base_layers = std::move(*layers),
+        .scene_time_s = get_scene_index(frame) / plan_.scenario.capture.frame_rate_hz,
+        .rig_indices =
+            deliveries_.list_on_time_rigs(plan_, frame.stage_index, frame.capture->frame_index)};
+    for (const RecordedFrame* tile : tiles) {
+      layers = recording_.read_layers(*tile);
+      VOXCAST_RETURN_IF_ERROR(layers);
+      capture.tiles.push_back(std::move(*layers));
+    }
+    return capture;
+  }
+
+  Result<TileMeasurement> measure_tiles(const MatchedFrame& frame,
+                                        std::span<const RecordedFrame* const> tiles) const {
+    const Result<TiledCapture> capture = read_capture(frame, tiles);
+    VOXCAST_RETURN_IF_ERROR(capture);
+    return TileMeasurement::create(*capture, scenes_[frame.stage_index]);
+  }
+
+  // Measures the first of frames, and from the next ones each kind of tile that it lacks.
+  Status share_tile_measurement(const FrameSet& frames) const {
+    Result<TileMeasurement> measurement =
+        measure_tiles(*frames.front(), frames.front()->recorded->tiles);
+    VOXCAST_RETURN_IF_ERROR(measurement);
+    for (const MatchedFrame* frame : frames) {
+      std::vector<const RecordedFrame*> tiles = frame->recorded->tiles;
+      std::erase_if(tiles, [&](const RecordedFrame* tile) {
+        return measurement->has_kind(tile->tile->kind);
+      });
+      if (tiles.empty()) continue;
+      const Result<TileMeasurement> other = measure_tiles(*frame, tiles);
+      VOXCAST_RETURN_IF_ERROR(other);
+      measurement->add_kinds(*other);
+    }
+    const auto shared = std::make_shared<const TileMeasurement>(std::move(*measurement));
+    for (MatchedFrame* frame : frames) {
+      frame->tile_measurement = shared;
+      for (const RecordedFrame* tile : frame->recorded->tiles)
+        frame->tile_patches.push_back(shared->assign_patches(*tile->tile));
+    }
+    return {};
+  }
+
   Status screen_frame(MatchedFrame& frame) const {
+    if (frame.recorded->is_tiled()) {
+      const Result<TiledCapture> capture = read_capture(frame, frame.recorded->tiles);
+      VOXCAST_RETURN_IF_ERROR(capture);
+      const Result<double> error_mm =
+          screen_tiled_frame(*capture, sparse_scenes_[frame.stage_index]);
+      VOXCAST_RETURN_IF_ERROR(error_mm);
+      frame.screening_error_mm = *error_mm;
+      return {};
+    }
     const Result<FrameMeasurement> measurement =
         measure_layers(frame, 1, sparse_scenes_[frame.stage_index]);
     VOXCAST_RETURN_IF_ERROR(measurement);
@@ -100,11 +157,12 @@ class FrameSetMeasurer {
 
   // Measures the frame nearest to preferred_scene_index. If that is the catalog's sample, the
   // deficit compares two encodings of the same capture.
-  Status share_measurement(int preferred_scene_index, const FrameSet& frames) const {
-    const MatchedFrame& frame =
-        **std::ranges::min_element(frames, {}, [&](const MatchedFrame* candidate) {
-          return std::abs(get_scene_index(*candidate) - preferred_scene_index);
-        });
+  Status share_measurement(int preferred_scene_index, FrameSet frames) const {
+    std::ranges::stable_sort(frames, {}, [&](const MatchedFrame* candidate) {
+      return std::abs(get_scene_index(*candidate) - preferred_scene_index);
+    });
+    const MatchedFrame& frame = *frames.front();
+    if (frame.recorded->is_tiled()) return share_tile_measurement(frames);
     Result<FrameMeasurement> measurement =
         measure_layers(frame, frame.recorded->layer_count, scenes_[frame.stage_index]);
     VOXCAST_RETURN_IF_ERROR(measurement);
@@ -137,13 +195,14 @@ Result<RecordedQuality> RecordedQuality::create(const Plan& plan, const RunRecor
                                                 const ContentCatalog& catalog,
                                                 const StreamRecording& recording,
                                                 const RigDeliveries& deliveries) {
-  RecordedQuality quality(catalog, ChecksumVerifier(recording, record.viewers));
+  RecordedQuality quality(catalog, recording, ChecksumVerifier(recording, record.viewers));
   quality.match_displayed_frames(plan, record, recording);
-  std::map<std::tuple<const ContentCatalog::FrameGroup*, std::int64_t, StreamId>, FrameSet> sets;
+  std::map<std::tuple<const ContentCatalog::FrameGroup*, std::int64_t, StreamId, bool>, FrameSet>
+      sets;
   for (auto& [frame_id, frame] : quality.frames_) {
     const std::int64_t frame_index = frame.capture->frame_index;
     sets[{&catalog.get_group(frame.stage_index, frame_index),
-          frame_index / count_scene_frames(plan), frame_id.stream_id}]
+          frame_index / count_scene_frames(plan), frame_id.stream_id, frame.recorded->is_tiled()}]
         .push_back(&frame);
   }
   const FrameSetMeasurer measurer(plan, recording, deliveries);
@@ -161,7 +220,7 @@ void RecordedQuality::match_displayed_frames(const Plan& plan, const RunRecord& 
     for (const DisplayRecord& frame : viewer.frames.decode_records()) {
       const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
       ++displayed_count;
-      unrecorded_count += !recorded || !recorded->has_slices(frame.slices);
+      unrecorded_count += !recording.has_layers_of(frame);
       if (!recorded || frame.stage_index >= std::ssize(record.captures) ||
           frames_.contains(frame.frame_id) ||
           recorded->stage != plan.stages[frame.stage_index].name)
@@ -179,14 +238,29 @@ const MatchedFrame* RecordedQuality::find_match(const DisplayRecord& frame) cons
   const auto match = frames_.find(frame.frame_id);
   if (match == frames_.end() || match->second.stage_index != frame.stage_index) return nullptr;
   // Points whose checksum cannot be verified may be any points.
-  if (frame.checksum && !match->second.recorded->has_slices(frame.slices)) return nullptr;
+  if (frame.checksum && !recording_.has_layers_of(frame)) return nullptr;
   return &match->second;
+}
+
+std::vector<DisplayedTile> RecordedQuality::match_tiles(const MatchedFrame& match,
+                                                        const DisplayRecord& frame) const {
+  std::vector<DisplayedTile> tiles;
+  const std::vector<const RecordedFrame*>& recorded = match.recorded->tiles;
+  for (const DecodedTile& tile : frame.tiles) {
+    const auto entry = std::ranges::find(recorded, recording_.find_frame(tile.frame_id));
+    if (entry != recorded.end())
+      tiles.push_back({&match.tile_patches[entry - recorded.begin()], &tile});
+  }
+  return tiles;
 }
 
 FrameQuality RecordedQuality::score_frame(const CaptureRecord& /*capture*/,
                                           const DisplayRecord& frame) const {
   const MatchedFrame* match = find_match(frame);
   if (!match) return unmatched_frame_quality;
+  if (match->tile_measurement)
+    return match->tile_measurement->get_quality(match_tiles(*match, frame),
+                                                frame.upsampling_depths[0]);
   return match->measurement->get_quality(frame.slices, match->recorded->slice_layout,
                                          frame.upsampled_percent);
 }
@@ -196,6 +270,9 @@ DisplayedErrors RecordedQuality::get_displayed_errors(const CaptureRecord& captu
   const MatchedFrame* match = find_match(frame);
   if (!match)
     return DisplayedErrors(get_view_reference(frame.stage_index, capture).get_measurement());
+  if (match->tile_measurement)
+    return match->tile_measurement->get_displayed_errors(match_tiles(*match, frame),
+                                                         frame.upsampling_depths[0]);
   DisplayedErrors errors(*match->view_measurement, match->patch_slices);
   errors.set_slices(frame, match->recorded->slice_layout);
   return errors;
@@ -206,7 +283,9 @@ std::optional<double> RecordedQuality::get_particle_recall(
   ParticleRecall recall;
   for (const auto& [frame_id, frame] : frames_) {
     for (const Interval& interval : intervals) {
-      if (interval.contains(frame.capture->time)) recall.add_frame(*frame.measurement);
+      if (interval.contains(frame.capture->time))
+        recall.add_frame(frame.tile_measurement ? frame.tile_measurement->get_particles()
+                                                : *frame.measurement);
     }
   }
   return recall.get_fraction();

@@ -3,6 +3,7 @@
 #include "harness/loadtest/rig/capture_log.h"
 #include "harness/loadtest/scoring/checksum_verifier.h"
 #include "harness/scenario/quality/content_catalog.h"
+#include "harness/scenario/quality/tile_measurement.h"
 
 namespace voxcast {
 
@@ -46,18 +47,28 @@ class RecordedQuality : public QualityModel {
     std::shared_ptr<const FrameMeasurement> measurement;
     std::shared_ptr<const ViewMeasurement> view_measurement;  // If the plan has views.
     std::vector<std::uint8_t> patch_slices;  // Those of view_measurement in this frame.
+    // For a frame with tiles, these replace the three above.
+    std::shared_ptr<const TileMeasurement> tile_measurement;
+    std::vector<TilePatches> tile_patches;  // One for each of recorded->tiles.
   };
 
  private:
-  RecordedQuality(const ContentCatalog& catalog, ChecksumVerifier checksum_verifier)
-      : catalog_(catalog), checksum_verifier_(std::move(checksum_verifier)) {}
+  RecordedQuality(const ContentCatalog& catalog, const StreamRecording& recording,
+                  ChecksumVerifier checksum_verifier)
+      : catalog_(catalog),
+        recording_(recording),
+        checksum_verifier_(std::move(checksum_verifier)) {}
   void match_displayed_frames(const Plan& plan, const RunRecord& record,
                               const StreamRecording& recording);
 
   // Returns null if frame earns no quality.
   const MatchedFrame* find_match(const DisplayRecord& frame) const;
+  // Returns those that the recording has for the frame's capture.
+  std::vector<DisplayedTile> match_tiles(const MatchedFrame& match,
+                                         const DisplayRecord& frame) const;
 
   const ContentCatalog& catalog_;
+  const StreamRecording& recording_;
   ChecksumVerifier checksum_verifier_;
   std::map<FrameId, MatchedFrame> frames_;
   double unrecorded_fraction_ = 0;

@@ -95,7 +95,7 @@ void fill_upsampling(const StreamRecording& recording, ViewerRecord& browser) {
   UpsamplingDepths depths{};
   for (DisplayRecord& frame : std::exchange(browser.frames, {}).decode_records()) {
     const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
-    if (frame.checksum && recorded && recorded->has_slices(frame.slices)) {
+    if (frame.checksum && frame.tiles.empty() && recorded && recorded->has_slices(frame.slices)) {
       if (const Result<FrameLayers> layers = recording.read_layers(*recorded)) {
         FrameUnits units = make_frame_units(*layers, Form::Key, frame.slices);
         units.point_budget = frame.point_budget;
@@ -105,7 +105,8 @@ void fill_upsampling(const StreamRecording& recording, ViewerRecord& browser) {
       }
     }
     frame.upsampled_percent = percent;
-    frame.upsampling_depths = depths;
+    frame.upsampling_depths =
+        frame.tiles.empty() ? depths : frame.requested_depths.value_or(UpsamplingDepths());
     browser.frames.append_record(frame);
   }
 }

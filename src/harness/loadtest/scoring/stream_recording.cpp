@@ -103,9 +103,45 @@ Result<StreamRecording> StreamRecording::open(const std::filesystem::path& path)
     frame.base_point_count = count_layer_points(base);
     frame.top_point_count = count_layer_points(*layers.back());
     for (const SharedLayer& layer : layers) frame.slice_layout.add_layer(*layer);
+    if (base.tile_id != 0) {
+      Result<TileLayout> tile = TileLayout::create(layers);
+      VOXCAST_RETURN_IF_ERROR(tile);
+      frame.tile = *tile;
+    }
     recording.frames_.try_emplace(base.frame_id, std::move(frame));
   }
+  recording.join_tiles();
   return recording;
+}
+
+void StreamRecording::join_tiles() {
+  constexpr Duration max_tile_offset = 16ms;  // Half a frame interval at 30 fps.
+  std::multimap<ClusterTime, const RecordedFrame*> tiles;
+  for (const auto& [frame_id, frame] : frames_) {
+    if (frame.tile && frame.layer_count > 1) tiles.emplace(frame_id.capture_time, &frame);
+  }
+  for (auto& [frame_id, frame] : frames_) {
+    if (frame.tile || frame.full_layer_count > 1) continue;
+    // Of each tile's stream, the frame that is nearest in time.
+    std::map<StreamId, std::pair<Duration, const RecordedFrame*>> nearest;
+    for (auto entry = tiles.lower_bound(frame_id.capture_time - max_tile_offset);
+         entry != tiles.end() && entry->first <= frame_id.capture_time + max_tile_offset; ++entry) {
+      if (entry->second->stage != frame.stage) continue;
+      const std::pair candidate(abs(entry->first - frame_id.capture_time), entry->second);
+      auto& best = nearest.try_emplace(entry->second->tile->stream_id, candidate).first->second;
+      if (candidate.first < best.first) best = candidate;
+    }
+    for (const auto& [stream_id, best] : nearest) frame.tiles.push_back(best.second);
+  }
+}
+
+bool StreamRecording::has_layers_of(const DisplayRecord& frame) const {
+  const RecordedFrame* base = find_frame(frame.frame_id);
+  return base != nullptr && base->has_slices(frame.slices) &&
+         std::ranges::all_of(frame.tiles, [&](const DecodedTile& tile) {
+           const RecordedFrame* recorded = find_frame(tile.frame_id);
+           return recorded != nullptr && recorded->tile && recorded->has_slices(tile.slices);
+         });
 }
 
 const RecordedFrame* StreamRecording::find_frame(const FrameId& frame_id) const {

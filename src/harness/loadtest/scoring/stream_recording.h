@@ -6,10 +6,11 @@
 #include "codec/frame_encoder.h"
 #include "core/identity.h"
 #include "harness/scenario/quality/frame_measurement.h"
+#include "harness/scenario/quality/tile_layout.h"
 #include "runtime/file.h"
 
 // A file with the key forms of the live streams, as received without loss. Each entry has its size,
-// a stage name and one frame.
+// a stage name and one frame of one stream, which may be a tile.
 namespace voxcast {
 
 class StreamRecorder {
@@ -44,7 +45,11 @@ struct RecordedFrame {
   std::size_t top_point_count = 0;
   SliceLayout slice_layout;
   off_t file_offset = 0;
+  std::optional<TileLayout> tile;  // Only of a tile.
+  // Of the base layer of a stage with tiles: those of the same capture that have layer 1.
+  std::vector<const RecordedFrame*> tiles;
 
+  bool is_tiled() const { return !tiles.empty(); }
   bool has_slices(const DecodedSlices& slices) const {
     return count_decoded_layers(slices) <= layer_count;
   }
@@ -60,8 +65,12 @@ class StreamRecording {
   // Returns null if not even the base layer was recorded.
   const RecordedFrame* find_frame(const FrameId& frame_id) const;
   Result<FrameLayers> read_layers(const RecordedFrame& frame) const;
+  // True if every layer of frame and of its tiles was recorded.
+  bool has_layers_of(const DisplayRecord& frame) const;
 
  private:
+  void join_tiles();
+
   FileDescriptor file_;
   std::map<FrameId, RecordedFrame> frames_;
 };

@@ -19,6 +19,22 @@ namespace {
 constexpr int warm_up_frame_count = 5;
 constexpr std::size_t decoder_heap_size = 48 << 20;  // The decoder's memory limit.
 
+int get_top_layer(const FrameUnits& frame) {
+  int layer_index = frame.units.back().layer_index;
+  for (const FrameUnits& tile : frame.tiles)
+    layer_index = std::max(layer_index, get_top_layer(tile));
+  return layer_index;
+}
+
+// payloads has the capacity for all of them.
+void copy_payloads(FrameUnits& frame, Bytes& payloads) {
+  for (FrameUnit& unit : frame.units) {
+    payloads.insert(payloads.end(), unit.payload.begin(), unit.payload.end());
+    unit.payload = ByteSpan(payloads).last(unit.payload.size());
+  }
+  for (FrameUnits& tile : frame.tiles) copy_payloads(tile, payloads);
+}
+
 class RealDecoder : public ViewerDecoder {
  public:
   RealDecoder(DecodeCalibration& calibration, int thread_count)
@@ -28,10 +44,7 @@ class RealDecoder : public ViewerDecoder {
   void start_decode(int, const FrameUnits& frame) override {
     Job job{frame};
     job.payloads.reserve(count_payload_bytes(frame));
-    for (FrameUnit& unit : job.frame.units) {
-      job.payloads.insert(job.payloads.end(), unit.payload.begin(), unit.payload.end());
-      unit.payload = ByteSpan(job.payloads).last(unit.payload.size());
-    }
+    copy_payloads(job.frame, job.payloads);
     const std::lock_guard lock(mutex_);
     job_ = std::move(job);
     job_arrival_.notify_one();
@@ -122,22 +135,21 @@ DecodeCalibration::DecodeCalibration() {
 void DecodeCalibration::add_measurement(const FrameUnits& frame, Duration decode_time,
                                         int thread_count) {
   const std::lock_guard lock(mutex_);
-  Totals& totals = totals_[frame.units.back().layer_index];
+  Totals& totals = totals_[get_top_layer(frame)];
   if (++totals.frame_count <= warm_up_frame_count) return;
   const Duration estimated_time = estimate_decode_time(frame, thread_count);
   totals.measured += decode_time;
   totals.estimated += estimated_time;
   for (int layer = 0; layer < max_layer_count; ++layer) {
-    int nearest = frame.units.back().layer_index;
+    int nearest = get_top_layer(frame);
     for (int other = 0; other < max_layer_count; ++other) {
       if (totals_[other].estimated > 0us && std::abs(other - layer) < std::abs(nearest - layer))
         nearest = other;
     }
     scales_[layer] = to_seconds(totals_[nearest].measured) / to_seconds(totals_[nearest].estimated);
   }
-  deviations_[deviation_count_ % deviations_.size()] = to_seconds(decode_time) /
-                                                       to_seconds(estimated_time) /
-                                                       scales_[frame.units.back().layer_index];
+  deviations_[deviation_count_ % deviations_.size()] =
+      to_seconds(decode_time) / to_seconds(estimated_time) / scales_[get_top_layer(frame)];
   ++deviation_count_;
 }
 
@@ -146,7 +158,7 @@ Duration DecodeCalibration::draw_decode_time(const FrameUnits& frame, Random& ra
   const std::size_t count = std::min(deviation_count_.load(), deviations_.size());
   const double deviation = count == 0 ? 1 : deviations_[random.draw_index(count)].load();
   return std::chrono::round<Duration>(estimate_decode_time(frame, thread_count) * deviation *
-                                      scales_[frame.units.back().layer_index].load());
+                                      scales_[get_top_layer(frame)].load());
 }
 
 DecodeTimeScales DecodeCalibration::get_scales() const {

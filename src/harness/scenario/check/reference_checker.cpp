@@ -10,8 +10,9 @@ namespace {
 
 // Several times the subscriptions that overlap during a failover or a stage switch.
 constexpr std::size_t max_channel_count = 8;
-// Covers max_frame_age of two streams at 120 fps.
-constexpr std::size_t max_frame_count = 128;
+// Covers max_frame_age of two streams at 120 fps, with their tiles.
+constexpr std::size_t max_frame_count = 128 * max_tile_count;
+constexpr Duration max_tile_skew = 25ms;
 
 }  // namespace
 
@@ -19,7 +20,10 @@ void ReferenceChecker::handle_message(ConnectionId connection, ByteSpan message)
   const std::optional<MediaPacket> packet = parse_media_packet(message);
   if (!packet) return;
   BlockAssembler& assembler = find_or_add_assembler(connection, packet->channel);
-  for (const ReceivedLayer& layer : assembler.add_packet(*packet).layers) add_layer(layer);
+  const ReceivedMedia& media = assembler.add_packet(*packet);
+  for (const ReceivedLayer& layer : media.layers) add_layer(layer, layer.frame_id.capture_time);
+  for (const ReceivedTileLayer& tile : media.tile_layers)
+    add_layer(tile.layer, tile.base_frame_id.capture_time);
 }
 
 void ReferenceChecker::handle_closed(ConnectionId connection) {
@@ -27,15 +31,23 @@ void ReferenceChecker::handle_closed(ConnectionId connection) {
 }
 
 bool ReferenceChecker::check_decode(const FrameUnits& frame) {
-  decoded_slices_ = find_valid_slices(frame);
-  decoded_frame_id_ = frame.frame_id;
+  const ClusterTime capture_time = frame.frame_id.capture_time;
+  const auto check_stream = [&](const FrameUnits& stream) {
+    const DecodedSlices& slices =
+        next_streams_.emplace_back(stream.frame_id, find_valid_slices(stream, capture_time)).slices;
+    return !stream.units.empty() && std::ranges::all_of(stream.units, [&](const FrameUnit& unit) {
+      return unit.layer_index < max_layer_count && unit.slice_index < max_slice_count &&
+             (slices[unit.layer_index] >> unit.slice_index & 1) != 0;
+    });
+  };
+  next_streams_.clear();
+  bool is_valid = check_stream(frame);
+  for (const FrameUnits& tile : frame.tiles) is_valid &= check_stream(tile);
+  decoded_streams_.swap(next_streams_);
   std::erase_if(frames_, [&](const DeliveredFrame& delivered) {
-    return delivered.frame_id.capture_time < frame.frame_id.capture_time - max_frame_age;
+    return delivered.frame_id.capture_time < capture_time - max_frame_age;
   });
-  return !frame.units.empty() && std::ranges::all_of(frame.units, [&](const FrameUnit& unit) {
-    return unit.layer_index < max_layer_count && unit.slice_index < max_slice_count &&
-           (decoded_slices_[unit.layer_index] >> unit.slice_index & 1) != 0;
-  });
+  return is_valid;
 }
 
 BlockAssembler& ReferenceChecker::find_or_add_assembler(ConnectionId connection,
@@ -51,12 +63,12 @@ BlockAssembler& ReferenceChecker::find_or_add_assembler(ConnectionId connection,
   return channels_.front().assembler;
 }
 
-void ReferenceChecker::add_layer(const ReceivedLayer& layer) {
+void ReferenceChecker::add_layer(const ReceivedLayer& layer, ClusterTime base_capture_time) {
   auto frame =
       std::ranges::find(frames_ | std::views::reverse, layer.frame_id, &DeliveredFrame::frame_id);
   if (frame == frames_.rend()) {
     if (frames_.size() == max_frame_count) frames_.erase(frames_.begin());
-    frames_.push_back({.frame_id = layer.frame_id});
+    frames_.push_back({.frame_id = layer.frame_id, .base_capture_time = base_capture_time});
     frame = frames_.rbegin();
   }
   for (const FrameUnit& unit : layer.units) {
@@ -67,14 +79,21 @@ void ReferenceChecker::add_layer(const ReceivedLayer& layer) {
 }
 
 bool ReferenceChecker::has_reference(const DeliveredFrame& frame, const DeliveredUnit& unit) const {
-  return decoded_frame_id_ == FrameId{frame.frame_id.stream_id, frame.reference_time} &&
-         (unit.reference_slices & ~decoded_slices_[unit.layer_index]) == 0;
+  const auto reference =
+      std::ranges::find(decoded_streams_, FrameId{frame.frame_id.stream_id, frame.reference_time},
+                        &DecodedStream::frame_id);
+  return reference != decoded_streams_.end() &&
+         (unit.reference_slices & ~reference->slices[unit.layer_index]) == 0;
 }
 
-DecodedSlices ReferenceChecker::find_valid_slices(const FrameUnits& frame) const {
+DecodedSlices ReferenceChecker::find_valid_slices(const FrameUnits& frame,
+                                                  ClusterTime base_capture_time) const {
   DecodedSlices slices{};
   const auto delivered = std::ranges::find(frames_, frame.frame_id, &DeliveredFrame::frame_id);
-  if (delivered == frames_.end()) return slices;
+  // Two base streams may stamp one capture differently, but a tile of another capture is stale.
+  if (delivered == frames_.end() ||
+      abs(delivered->base_capture_time - base_capture_time) > max_tile_skew)
+    return slices;
 
   std::array<bool, max_layer_count> is_sliced{};
   const auto end = delivered->units.end();

@@ -16,9 +16,10 @@ class ReferenceChecker {
   void handle_message(ConnectionId connection, ByteSpan message);
   void handle_closed(ConnectionId connection);
 
-  // Returns true if frame has a base layer and each of its units was delivered, has its parent
-  // layer, and has the reference slices that its sender named. Call it for every successful decode,
-  // displayed or not: the valid units become the reference of the next call.
+  // Returns true if frame and each of its tiles have a layer 0, and each of their units was
+  // delivered, has its parent layer, and has the reference slices that its sender named. Call it
+  // for every successful decode, displayed or not: the valid units become the reference of the next
+  // call.
   bool check_decode(const FrameUnits& frame);
 
  private:
@@ -36,18 +37,23 @@ class ReferenceChecker {
   struct DeliveredFrame {
     FrameId frame_id;
     ClusterTime reference_time;
+    ClusterTime base_capture_time;  // Of the frame that it came with, if it is a tile.
     std::vector<DeliveredUnit> units;
+  };
+  struct DecodedStream {
+    FrameId frame_id;
+    DecodedSlices slices{};
   };
 
   BlockAssembler& find_or_add_assembler(ConnectionId connection, MediaChannel channel);
-  void add_layer(const ReceivedLayer& layer);
+  void add_layer(const ReceivedLayer& layer, ClusterTime base_capture_time);
   bool has_reference(const DeliveredFrame& frame, const DeliveredUnit& unit) const;
-  DecodedSlices find_valid_slices(const FrameUnits& frame) const;
+  DecodedSlices find_valid_slices(const FrameUnits& frame, ClusterTime base_capture_time) const;
 
   std::vector<Channel> channels_;       // Most recently used first.
   std::vector<DeliveredFrame> frames_;  // In order of first arrival.
-  FrameId decoded_frame_id_;
-  DecodedSlices decoded_slices_{};
+  std::vector<DecodedStream> decoded_streams_,
+      next_streams_;  // Of the last frame, and of this one.
 };
 
 }  // namespace voxcast

@@ -132,7 +132,7 @@ ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame, const Condit
                      .capture_time = frame.display_time,
                      .stage_index = frame.stage_index,
                      .relay_node_index = frame.relay_node_index,
-                     .layer_count = count_decoded_layers(frame.slices),
+                     .layer_count = count_decoded_layers(frame),
                      .audio_offset = frame.audio_offset};
   const CaptureRecord* capture = context.find_capture(frame);
   if (!capture) return scored;

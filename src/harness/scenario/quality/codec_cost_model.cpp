@@ -26,15 +26,17 @@ double get_slice_speedup(int slice_count, int thread_count) {
   return slice_count / (slice_time_ratio * round_count);
 }
 
-// The unsliced units are serial. Each slice is decoded and upsampled by one thread.
+// The unsliced units are serial, except those of tiles. Each slice is decoded and upsampled by one
+// thread.
 Duration estimate_decode_time(const FrameUnits& frame, int thread_count) {
   double cost = get_decode_cost(frame);
   if (thread_count > 1 && !frame.units.empty()) {
     double serial_cost = 0;
     for (const FrameUnit& unit : frame.units)
       serial_cost += unit.slice_count > 1 ? 0 : get_decode_cost(unit);
-    cost = serial_cost +
-           (cost - serial_cost) / get_slice_speedup(frame.units.back().slice_count, thread_count);
+    int slice_count = frame.units.back().slice_count;
+    for (const FrameUnits& tile : frame.tiles) slice_count += tile.units.back().slice_count;
+    cost = serial_cost + (cost - serial_cost) / get_slice_speedup(slice_count, thread_count);
   }
   return from_nanoseconds(decode_ns_per_frame + decode_ns_per_cost * cost);
 }

@@ -11,39 +11,27 @@
 #include "harness/scenario/quality/capture_reference.h"
 
 namespace voxcast {
-namespace {
 
-// Averages squared errors. The mean of equal qualities is exactly that quality.
-class QualityMean {
- public:
-  void add_quality(const FrameQuality& quality, double weight) {
-    if (weight <= 0 && last_weight_ > 0) return;
-    if (last_weight_ > 0 && (quality.geometry_error_mm != last_.geometry_error_mm ||
-                             quality.luma_psnr_db != last_.luma_psnr_db))
-      add_last_quality();
-    last_ = quality;
-    last_weight_ += weight;
-  }
-
-  FrameQuality get_mean() {
-    if (weight_sum_ == 0) return last_;
+void QualityMean::add_quality(const FrameQuality& quality, double weight) {
+  if (weight <= 0 && last_weight_ > 0) return;
+  if (last_weight_ > 0 && (quality.geometry_error_mm != last_.geometry_error_mm ||
+                           quality.luma_psnr_db != last_.luma_psnr_db))
     add_last_quality();
-    return {std::sqrt(geometry_sum_ / weight_sum_), to_luma_psnr_db(luma_sum_ / weight_sum_)};
-  }
+  last_ = quality;
+  last_weight_ += weight;
+}
 
- private:
-  void add_last_quality() {
-    geometry_sum_ += last_weight_ * last_.geometry_error_mm * last_.geometry_error_mm;
-    luma_sum_ += last_weight_ * to_luma_squared_error(last_.luma_psnr_db);
-    weight_sum_ += std::exchange(last_weight_, 0);
-  }
+FrameQuality QualityMean::get_mean() {
+  if (weight_sum_ == 0) return last_;
+  add_last_quality();
+  return {std::sqrt(geometry_sum_ / weight_sum_), to_luma_psnr_db(luma_sum_ / weight_sum_)};
+}
 
-  FrameQuality last_;
-  double last_weight_ = 0;
-  double geometry_sum_ = 0, luma_sum_ = 0, weight_sum_ = 0;
-};
-
-}  // namespace
+void QualityMean::add_last_quality() {
+  geometry_sum_ += last_weight_ * last_.geometry_error_mm * last_.geometry_error_mm;
+  luma_sum_ += last_weight_ * to_luma_squared_error(last_.luma_psnr_db);
+  weight_sum_ += std::exchange(last_weight_, 0);
+}
 
 int count_decoded_layers(const DecodedSlices& slices) {
   int count = max_layer_count;
@@ -51,7 +39,15 @@ int count_decoded_layers(const DecodedSlices& slices) {
   return count;
 }
 
+int count_decoded_layers(const DisplayRecord& frame) {
+  int count = count_decoded_layers(frame.slices);
+  for (const DecodedTile& tile : frame.tiles)
+    count = std::max(count, count_decoded_layers(tile.slices));
+  return count;
+}
+
 int compute_upsampled_percent(const FrameUnits& frame) {
+  if (!frame.tiles.empty()) return 100;
   PointCounter counter;
   for (const FrameUnit& unit : frame.units) counter.add_unit(unit);
   const double coded_count = counter.count_points(1, counter.get_coarse_fraction());
@@ -66,6 +62,7 @@ int compute_upsampled_percent(const FrameUnits& frame) {
 
 // The decoder follows its plan only while the points leave room for those of the later slices.
 UpsamplingDepths plan_upsampling_depths(const FrameUnits& frame) {
+  if (!frame.tiles.empty()) return frame.upsampling_depths.value_or(UpsamplingDepths());
   std::array<const FrameUnit*, max_slice_count> top_units{};
   const FrameUnit* trunk = &frame.units.front();
   for (const FrameUnit& unit : frame.units)

@@ -13,12 +13,28 @@ namespace voxcast {
 
 // Returns the index after the highest layer that has a slice.
 int count_decoded_layers(const DecodedSlices& slices);
+int count_decoded_layers(const DisplayRecord& frame);  // In any tile.
 
-// Returns which share of the points that upsampling could add the point budget of frame allows.
+// Returns which share of the points that upsampling could add the point budget of frame allows. A
+// frame with tiles is scored by its depths instead.
 int compute_upsampled_percent(const FrameUnits& frame);
 
 // Returns how far the decoder upsamples each slice of frame within its point budget.
 UpsamplingDepths plan_upsampling_depths(const FrameUnits& frame);
+
+// Averages squared errors. The mean of equal qualities is exactly that quality.
+class QualityMean {
+ public:
+  void add_quality(const FrameQuality& quality, double weight);
+  FrameQuality get_mean();
+
+ private:
+  void add_last_quality();
+
+  FrameQuality last_;
+  double last_weight_ = 0;
+  double geometry_sum_ = 0, luma_sum_ = 0, weight_sum_ = 0;
+};
 
 // The measured quality of one encoded frame.
 struct FrameMeasurement {

@@ -1,5 +1,8 @@
 #include "harness/scenario/record/display_log.h"
 
+#include <algorithm>
+#include <span>
+
 #include "core/byte_reader.h"
 #include "core/byte_writer.h"
 
@@ -15,6 +18,11 @@ constexpr std::uint8_t audio_flag = 16;
 constexpr std::uint8_t upsampling_changed_flag = 32;
 constexpr std::uint8_t depths_changed_flag = 64;
 constexpr std::uint8_t requested_depths_flag = 128;
+// Above the mask of the changed layers.
+constexpr unsigned has_tiles_flag = 1U << max_layer_count;
+// The first byte of a tile. Without the first flag, it continues a tile of the last record.
+constexpr std::uint8_t new_tile_flag = 1, tile_depths_flag = 2;
+constexpr int tile_index_shift = 2;
 
 // One mask for each of the two bits of a depth.
 void write_depths(ByteWriter& writer, const UpsamplingDepths& depths) {
@@ -34,9 +42,9 @@ UpsamplingDepths read_depths(ByteReader& reader) {
   return depths;
 }
 
-void write_slice_changes(ByteWriter& writer, const DecodedSlices& slices,
-                         const DecodedSlices& last) {
-  unsigned changed_layers = 0;
+void write_slice_changes(ByteWriter& writer, const DecodedSlices& slices, const DecodedSlices& last,
+                         unsigned flags = 0) {
+  unsigned changed_layers = flags;
   for (int layer = 0; layer < max_layer_count; ++layer) {
     changed_layers |= (slices[layer] != last[layer]) << layer;
   }
@@ -46,25 +54,75 @@ void write_slice_changes(ByteWriter& writer, const DecodedSlices& slices,
   }
 }
 
+// Returns time plus the difference, which wraps around on corrupt input.
+Duration read_time_difference(ByteReader& reader, Duration time) {
+  return Duration(time.count() + static_cast<std::uint64_t>(reader.read_signed_varint()));
+}
+
+// Returns the flags.
+unsigned read_slice_changes(ByteReader& reader, DecodedSlices& slices) {
+  const auto changed_layers = reader.read_varint<unsigned>(2 * has_tiles_flag - 1);
+  for (int layer = 0; layer < max_layer_count; ++layer) {
+    if (changed_layers >> layer & 1) slices[layer] = reader.read_varint<SliceMask>();
+  }
+  return changed_layers & has_tiles_flag;
+}
+
+void write_tiles(ByteWriter& writer, const DisplayRecord& record,
+                 std::span<const DecodedTile> last_tiles) {
+  writer.write_varint(record.tiles.size());
+  for (const DecodedTile& tile : record.tiles) {
+    const auto match =
+        std::ranges::find(last_tiles, tile.frame_id.stream_id,
+                          [](const DecodedTile& last) { return last.frame_id.stream_id; });
+    const bool is_new = match == last_tiles.end();
+    const DecodedTile last = is_new ? DecodedTile() : *match;
+    const bool have_depths_changed = tile.upsampling_depths != last.upsampling_depths;
+    writer.write_varint(
+        (is_new ? new_tile_flag : (match - last_tiles.begin()) << tile_index_shift) |
+        (have_depths_changed ? tile_depths_flag : 0));
+    if (is_new) writer.write<StreamId>(tile.frame_id.stream_id);
+    writer.write_signed_varint((tile.frame_id.capture_time - record.frame_id.capture_time).count());
+    write_slice_changes(writer, tile.slices, last.slices);
+    if (have_depths_changed) write_depths(writer, tile.upsampling_depths);
+  }
+}
+
+std::vector<DecodedTile> read_tiles(ByteReader& reader, ClusterTime capture_time,
+                                    std::span<const DecodedTile> last_tiles) {
+  std::vector<DecodedTile> tiles(reader.read_varint<std::size_t>(max_tile_count));
+  for (DecodedTile& tile : tiles) {
+    const auto flags = reader.read_varint<std::size_t>();
+    if (flags & new_tile_flag) {
+      tile.frame_id.stream_id = reader.read<StreamId>();
+    } else if (flags >> tile_index_shift < last_tiles.size()) {
+      tile = last_tiles[flags >> tile_index_shift];
+    } else {
+      reader.set_failed();
+    }
+    tile.frame_id.capture_time =
+        ClusterTime(read_time_difference(reader, capture_time.time_since_epoch()));
+    read_slice_changes(reader, tile.slices);
+    if (flags & tile_depths_flag) tile.upsampling_depths = read_depths(reader);
+  }
+  return tiles;
+}
+
 // record holds the previous record, and receives the next.
 void read_record(ByteReader& reader, DisplayRecord& record) {
-  const auto add_difference = [&](Duration time) {  // Wraps around on corrupt input.
-    return Duration(time.count() + static_cast<std::uint64_t>(reader.read_signed_varint()));
-  };
   const auto flags = reader.read<std::uint8_t>();
-  record.display_time = add_difference(record.display_time);
+  record.display_time = read_time_difference(reader, record.display_time);
   record.frame_id.capture_time =
-      ClusterTime(add_difference(record.frame_id.capture_time.time_since_epoch()));
+      ClusterTime(read_time_difference(reader, record.frame_id.capture_time.time_since_epoch()));
   if (flags & source_changed_flag) {
     record.frame_id.stream_id = reader.read<StreamId>();
     record.stage_index = reader.read_varint<std::uint16_t>();
     record.relay_node_index = reader.read_varint<std::uint16_t>();
   }
-  const unsigned changed_layers =
-      flags & slices_changed_flag ? reader.read_varint<std::uint16_t>() : 0;
-  for (int layer = 0; changed_layers >> layer != 0; ++layer) {
-    if (changed_layers >> layer & 1) record.slices[layer] = reader.read_varint<SliceMask>();
-  }
+  const bool has_tiles =
+      (flags & slices_changed_flag) != 0 && read_slice_changes(reader, record.slices) != 0;
+  record.tiles = has_tiles ? read_tiles(reader, record.frame_id.capture_time, record.tiles)
+                           : std::vector<DecodedTile>();
   record.has_complete_references = flags & complete_references_flag;
   record.checksum.reset();
   record.audio_offset.reset();
@@ -94,7 +152,7 @@ void DisplayLog::append_record(const DisplayRecord& record) {
   const bool has_source_changed = record.frame_id.stream_id != last.frame_id.stream_id ||
                                   record.stage_index != last.stage_index ||
                                   record.relay_node_index != last.relay_node_index;
-  const bool have_slices_changed = record.slices != last.slices;
+  const bool have_slices_changed = record.slices != last.slices || !record.tiles.empty();
   const bool has_upsampling_changed = record.upsampled_percent != last.upsampled_percent;
   const bool have_depths_changed = record.upsampling_depths != last.upsampling_depths;
   const bool has_requested_depths = record.checksum && record.requested_depths;
@@ -114,7 +172,10 @@ void DisplayLog::append_record(const DisplayRecord& record) {
     writer.write_varint(record.stage_index);
     writer.write_varint(record.relay_node_index);
   }
-  if (have_slices_changed) write_slice_changes(writer, record.slices, last.slices);
+  if (have_slices_changed)
+    write_slice_changes(writer, record.slices, last.slices,
+                        record.tiles.empty() ? 0 : has_tiles_flag);
+  if (!record.tiles.empty()) write_tiles(writer, record, last.tiles);
   if (record.checksum) writer.write<std::uint64_t>(*record.checksum);
   if (record.checksum) writer.write_varint(record.point_budget);
   if (has_requested_depths) write_depths(writer, *record.requested_depths);

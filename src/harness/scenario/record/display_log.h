@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "codec/encoded_frame.h"
+#include "client/decoded_tile.h"
 #include "harness/scenario/run_time.h"
 
 namespace voxcast {
@@ -21,12 +21,14 @@ struct DisplayRecord {
   int upsampled_percent = 100;  // Of the points that upsampling without a budget would add.
   std::uint32_t point_budget = max_frame_point_count;  // Recorded only with a checksum.
   std::optional<UpsamplingDepths> requested_depths;    // Likewise; see FrameUnits.
-  UpsamplingDepths upsampling_depths{};                // Needed only for a viewer with a view.
+  UpsamplingDepths
+      upsampling_depths{};  // Needed only for a viewer with a view, or for a bare base layer.
+  std::vector<DecodedTile> tiles = {};
   bool operator==(const DisplayRecord&) const = default;
 };
 
 // One viewer's displayed frames. Each is stored as its difference from the previous one, in about
-// 11 bytes, so 20,000 viewers take 400 MB a minute.
+// 11 bytes, so 20,000 viewers take 400 MB a minute. A tile adds 3 or more.
 class DisplayLog {
  public:
   // Returns nothing unless bytes came from get_bytes().

@@ -188,11 +188,13 @@ void EmulatedSession::finish_decode(RunTime now) {
       .checksum = decode.outcome->checksum,
       .upsampled_percent = compute_upsampled_percent(*decode.frame),
       .point_budget = decode.frame->point_budget,
-      .requested_depths = decode.frame->upsampling_depths};
+      .requested_depths = decode.frame->upsampling_depths,
+      .tiles = describe_tiles(*decode.frame)};
   for (const FrameUnit& unit : decode.frame->units) {
     record.slices[unit.layer_index] |= get_slice_bit(unit.slice_index);
   }
-  if (viewer_.view) record.upsampling_depths = plan_upsampling_depths(*decode.frame);
+  if (viewer_.view || decode.frame->units.size() == 1)
+    record.upsampling_depths = plan_upsampling_depths(*decode.frame);
 
   const bool is_drawable =
       viewer_.max_point_count == 0 ||

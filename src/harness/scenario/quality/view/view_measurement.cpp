@@ -16,6 +16,21 @@ constexpr float unseen_cube_weight = 0.01F;
 
 }  // namespace
 
+LevelErrors ViewMeasurement::get_level_errors(LayerMask layers, int upsampling_depth) const {
+  const auto get_errors = [](const Rung& rung, int depth) {
+    return rung.errors[std::clamp<int>(depth, 0, std::ssize(rung.errors) - 1)].data();
+  };
+  const auto get_highest_rung = [&](unsigned mask) { return &rungs[std::bit_width(mask) - 1]; };
+  const unsigned color_layers = ~unsigned{geometry_layers};
+  const Rung* rung = get_highest_rung(layers);
+  const PatchError* errors = get_errors(*rung, upsampling_depth);
+  // After a loss, geometry may have the colors of a lower track than that of its rung.
+  const Rung* color_rung = get_highest_rung(layers & color_layers);
+  if (color_rung == get_highest_rung(rung->layers & color_layers)) return {errors, errors};
+  return {errors, get_errors(*color_rung, color_rung->role.node_level - rung->role.node_level +
+                                              upsampling_depth)};
+}
+
 std::vector<std::uint8_t> ViewMeasurement::assign_slices(const SliceLayout& layout) const {
   std::vector<std::uint8_t> slices;
   slices.reserve(patches.size());
@@ -71,21 +86,7 @@ DisplayedErrors::DisplayedErrors(const ViewMeasurement& measurement,
 }
 
 void DisplayedErrors::set_slice(int slice_index, LayerMask layers, int upsampling_depth) {
-  const auto get_errors = [](const ViewMeasurement::Rung& rung, int depth) {
-    return rung.errors[std::clamp<int>(depth, 0, std::ssize(rung.errors) - 1)].data();
-  };
-  const auto get_highest_rung = [&](unsigned mask) {
-    return &measurement_->rungs[std::bit_width(mask) - 1];
-  };
-  const unsigned color_layers = ~unsigned{measurement_->geometry_layers};
-  const ViewMeasurement::Rung* rung = get_highest_rung(layers);
-  const PatchError* errors = get_errors(*rung, upsampling_depth);
-  slices_[slice_index] = {errors, errors};
-  // After a loss, geometry may have the colors of a lower track than that of its rung.
-  const ViewMeasurement::Rung* color_rung = get_highest_rung(layers & color_layers);
-  if (color_rung == get_highest_rung(rung->layers & color_layers)) return;
-  slices_[slice_index].luma = get_errors(
-      *color_rung, color_rung->role.node_level - rung->role.node_level + upsampling_depth);
+  slices_[slice_index] = measurement_->get_level_errors(layers, upsampling_depth);
 }
 
 void DisplayedErrors::set_slices(const DisplayRecord& frame, const SliceLayout& layout) {
@@ -99,7 +100,7 @@ void DisplayedErrors::set_slices(const DisplayRecord& frame, const SliceLayout& 
 ViewQuality DisplayedErrors::get_quality(std::span<const PatchWeight> weights) const {
   float squared_error_px2 = 0, squared_luma = 0;
   for (std::size_t index = 0; index < weights.size(); ++index) {
-    const SliceErrors& errors = get_slice_errors(index);
+    const LevelErrors& errors = get_slice_errors(index);
     squared_error_px2 += weights[index].distance * errors.geometry[index].squared_distance_m2;
     squared_luma += weights[index].luma * errors.luma[index].squared_luma;
   }

@@ -34,6 +34,11 @@ struct PatchWeight {
   float distance = 0, luma = 0;
 };
 
+// The errors of one level, by patch.
+struct LevelErrors {
+  const PatchError *geometry, *luma;
+};
+
 struct ViewMeasurement {
   struct Rung {
     LayerRole role;
@@ -47,6 +52,8 @@ struct ViewMeasurement {
   std::vector<PatchError> omitted_errors;            // Of a frame without points.
   LayerMask geometry_layers = 0;                     // These have no colors.
 
+  // Returns the errors of a slice that displays layers.
+  LevelErrors get_level_errors(LayerMask layers, int upsampling_depth) const;
   // Returns the slice of each patch in a similar frame that has this layout.
   std::vector<std::uint8_t> assign_slices(const SliceLayout& layout) const;
   void compute_weights(const HeadPose& pose, std::vector<PatchWeight>& weights) const;
@@ -63,6 +70,10 @@ class DisplayedErrors {
 
   void set_slice(int slice_index, LayerMask layers, int upsampling_depth);
   void set_slices(const DisplayRecord& frame, const SliceLayout& layout);
+  // For a frame with tiles: replaces the slices by the level of each patch.
+  void set_patches(std::vector<LevelErrors> patch_errors) {
+    patch_errors_ = std::move(patch_errors);
+  }
 
   const ViewMeasurement& get_measurement() const { return *measurement_; }
   // weights are those of get_measurement().
@@ -71,17 +82,15 @@ class DisplayedErrors {
   std::optional<double> get_face_psnr_db(int performer_index) const;
 
  private:
-  struct SliceErrors {
-    const PatchError *geometry, *luma;
-  };
-
-  const SliceErrors& get_slice_errors(std::size_t patch_index) const {
+  const LevelErrors& get_slice_errors(std::size_t patch_index) const {
+    if (!patch_errors_.empty()) return patch_errors_[patch_index];
     return slices_[patch_slices_.empty() ? 0 : patch_slices_[patch_index]];
   }
 
   const ViewMeasurement* measurement_;
   std::span<const std::uint8_t> patch_slices_;
-  std::array<SliceErrors, max_slice_count> slices_;
+  std::array<LevelErrors, max_slice_count> slices_;
+  std::vector<LevelErrors> patch_errors_;
 };
 
 }  // namespace voxcast

@@ -33,7 +33,7 @@ int find_face(std::span<const Position> heads, const Position& position) {
 }
 
 // Adds the patches to measurement, and returns the samples of each.
-std::vector<PointCloud> group_samples(const PointCloud& samples, const SliceLayout& layout,
+std::vector<PointCloud> group_samples(const PointCloud& samples, const SliceFinder& find_slice,
                                       std::span<const Position> heads,
                                       ViewMeasurement& measurement) {
   std::map<std::tuple<int, Position, int>, PointCloud> groups;
@@ -41,7 +41,7 @@ std::vector<PointCloud> group_samples(const PointCloud& samples, const SliceLayo
     const Position position = {sample.x, sample.y, sample.z};
     Position center = position;
     for (float& value : center) value = (std::floor(value / cube_edge_m) + 0.5F) * cube_edge_m;
-    groups[{layout.find_slice(position), center, find_face(heads, position)}].push_back(sample);
+    groups[{find_slice(position), center, find_face(heads, position)}].push_back(sample);
   }
   std::vector<PointCloud> patch_samples;
   measurement.face_patch_indices.resize(heads.size());
@@ -58,24 +58,6 @@ std::vector<PointCloud> group_samples(const PointCloud& samples, const SliceLayo
     patch_samples.push_back(std::move(points));
   }
   return patch_samples;
-}
-
-std::vector<PatchError> compare_points(std::span<const PointCloud> patch_samples,
-                                       std::span<const Point> decoded) {
-  const PointIndex index(decoded);
-  std::vector<PatchError> errors;
-  for (const PointCloud& samples : patch_samples) {
-    PatchError& error = errors.emplace_back();
-    for (const Point& sample : samples) {
-      const NearestPoint nearest = index.find_nearest(sample);
-      const double luma_difference =
-          decoded.empty() ? peak_luma
-                          : compute_luma(sample.color) - compute_luma(decoded[nearest.index].color);
-      error.squared_distance_m2 += std::min(nearest.squared_distance, max_error_m * max_error_m);
-      error.squared_luma += static_cast<float>(luma_difference * luma_difference);
-    }
-  }
-  return errors;
 }
 
 // No point budget stops every slice at the same depth, so this lowers the depth that the highest
@@ -119,14 +101,41 @@ PointCloud select_view_samples(const SceneGenerator& scene, double scene_time_s,
   return select_queries(surface, max_sample_count);
 }
 
-Result<ViewMeasurement> measure_view_errors(std::span<const SharedLayer> layers,
-                                            const SceneGenerator& scene, double scene_time_s,
-                                            std::span<const int> rig_indices) {
-  ViewMeasurement measurement;
-  SliceLayout layout;
-  std::vector<std::pair<int, int>> levels;  // The highest layer and the upsampling depth.
+std::vector<PatchError> compare_points(std::span<const PointCloud> patch_samples,
+                                       std::span<const Point> decoded) {
+  const PointIndex index(decoded);
+  std::vector<PatchError> errors;
+  for (const PointCloud& samples : patch_samples) {
+    PatchError& error = errors.emplace_back();
+    for (const Point& sample : samples) {
+      const NearestPoint nearest = index.find_nearest(sample);
+      const double luma_difference =
+          decoded.empty() ? peak_luma
+                          : compute_luma(sample.color) - compute_luma(decoded[nearest.index].color);
+      error.squared_distance_m2 += std::min(nearest.squared_distance, max_error_m * max_error_m);
+      error.squared_luma += static_cast<float>(luma_difference * luma_difference);
+    }
+  }
+  return errors;
+}
+
+std::vector<PointCloud> make_patches(const SceneGenerator& scene, double scene_time_s,
+                                     std::span<const int> rig_indices,
+                                     const SliceFinder& find_slice, ViewMeasurement& measurement) {
+  const HeadLocator locator(scene.get_description());
+  std::vector<Position> heads;
+  for (int index = 0; index < locator.count_performers(scene_time_s); ++index)
+    heads.push_back(locator.locate_head(index, scene_time_s));
+  std::vector<PointCloud> patch_samples = group_samples(
+      select_view_samples(scene, scene_time_s, rig_indices), find_slice, heads, measurement);
+  measurement.omitted_errors = compare_points(patch_samples, {});
+  return patch_samples;
+}
+
+std::vector<std::pair<int, int>> add_rungs(std::span<const SharedLayer> layers,
+                                           ViewMeasurement& measurement) {
+  std::vector<std::pair<int, int>> levels;
   for (const SharedLayer& layer : layers) {
-    layout.add_layer(*layer);
     const LayerRole& role = layer->role;
     if (role.kind == LayerKind::Geometry) measurement.geometry_layers |= 1U << layer->layer_index;
     measurement.rungs.push_back({role, get_rung_layers(layer->layer_index, role)});
@@ -134,13 +143,19 @@ Result<ViewMeasurement> measure_view_errors(std::span<const SharedLayer> layers,
     for (int depth = 0; depth <= role.upsampling_depth; ++depth)
       levels.emplace_back(layer->layer_index, depth);
   }
-  const HeadLocator locator(scene.get_description());
-  std::vector<Position> heads;
-  for (int index = 0; index < locator.count_performers(scene_time_s); ++index)
-    heads.push_back(locator.locate_head(index, scene_time_s));
-  const std::vector<PointCloud> patch_samples = group_samples(
-      select_view_samples(scene, scene_time_s, rig_indices), layout, heads, measurement);
-  measurement.omitted_errors = compare_points(patch_samples, {});
+  return levels;
+}
+
+Result<ViewMeasurement> measure_view_errors(std::span<const SharedLayer> layers,
+                                            const SceneGenerator& scene, double scene_time_s,
+                                            std::span<const int> rig_indices) {
+  ViewMeasurement measurement;
+  SliceLayout layout;
+  for (const SharedLayer& layer : layers) layout.add_layer(*layer);
+  const std::vector<std::pair<int, int>> levels = add_rungs(layers, measurement);
+  const std::vector<PointCloud> patch_samples =
+      make_patches(scene, scene_time_s, rig_indices,
+                   std::bind_front(&SliceLayout::find_slice, &layout), measurement);
 
   std::vector<Status> statuses(levels.size());
   const auto measure_level = [&](std::size_t index) {
