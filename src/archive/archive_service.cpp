@@ -65,6 +65,7 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
       scrubber_(manifest_, segment_store_, replica_, timer_),
       catalog_(manifest_, monitor_, event_log_),
       idle_detector_(monitor_, event_log_, catalog_, spools_, timer_),
+      rewind_(catalog_, monitor_, event_log_, replica_, timer_),
       report_feed_(run_id) {}
 
 void ArchiveService::set_membership(const Membership& membership) {
@@ -73,6 +74,7 @@ void ArchiveService::set_membership(const Membership& membership) {
   spools_.set_membership(membership);
   selector_.set_membership(membership);
   event_log_.set_membership(membership);
+  rewind_.set_membership(membership);
   // This node may have become a holder of another stage.
   if (peers_.rank_peers({}) != previous_peers) repairer_.request_full_sweep();
   if (std::exchange(has_started_, true)) return;
@@ -103,6 +105,7 @@ ArchiveServiceStatus ArchiveService::get_status() const {
   ArchiveServiceStatus status = status_;
   status.repair = repairer_.get_status();
   status.scrub = scrubber_.get_status();
+  status.rewind_read_count = rewind_.get_read_count();
   status.write_status = segment_store_.get_write_status();
   status.pending_segment_count = committer_.get_active_keys().size();
   return status;
@@ -110,6 +113,7 @@ ArchiveServiceStatus ArchiveService::get_status() const {
 
 Task<Result<std::string>> ArchiveService::serve_request(Role peer_role, std::string target,
                                                         std::string body) {
+  if (peer_role == Role::Relay) co_return co_await rewind_.serve_request(target, std::move(body));
   if (peer_role != Role::Operator && peer_role != Role::Archive)
     co_return make_permission_error(peer_role, target);
   if (target == archive_routes::read_segment)

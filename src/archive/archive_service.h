@@ -5,6 +5,7 @@
 #include "archive/replication/archive_repairer.h"
 #include "archive/replication/archive_scrubber.h"
 #include "archive/report_feed.h"
+#include "archive/rewind/rewind_service.h"
 #include "archive/spool/backfiller.h"
 
 namespace voxcast {
@@ -15,6 +16,7 @@ struct ArchiveServiceStatus {
   Status write_status;
   std::size_t pending_segment_count = 0;  // Cut, and not yet reported.
   std::uint64_t reported_segment_count = 0;
+  std::uint64_t rewind_read_count = 0;  // Segments read from the disk for relays.
   std::map<StageName, IntervalIndex> last_reported_intervals;
 };
 
@@ -66,6 +68,7 @@ class ArchiveService : public StateMachine {
   ArchiveScrubber scrubber_;
   ArchiveCatalog catalog_;
   IdleDetector idle_detector_;
+  RewindService rewind_;
   ReportFeed report_feed_;
   ArchiveServiceStatus status_;  // The fields about reports.
   bool has_started_ = false;

@@ -6,8 +6,8 @@ namespace voxcast {
 namespace {
 
 CommandRunner add_init_command(CLI::App& command) {
-  const auto prepare_config =
-      add_cluster_directory_options(command, {.initial_state = StageState::Rehearsal});
+  const auto prepare_config = add_cluster_directory_options(
+      command, {.initial_state = StageState::Rehearsal, .allows_rewind = false});
   return [prepare_config] {
     const Result<ClusterConfig> config = prepare_config();
     if (!config) return report_status(config.error());

@@ -154,7 +154,9 @@ Status run_replay_verify(ArchiveReader& reader, const ReplayOptions& options) {
 
 Status run_replay_export(ArchiveReader& reader, const ReplayOptions& options) {
   ExportOptions export_options = options.export_options;
-  const Result<ExportFormat> format = choose_export_format(export_options.output_path);
+  const Result<ExportFormat> format = options.exports_for_web
+                                          ? ExportFormat::Web
+                                          : choose_export_format(export_options.output_path);
   VOXCAST_RETURN_IF_ERROR(format);
   export_options.format = *format;
   const Result<ReplayRange> range = select_one_range(reader, options);

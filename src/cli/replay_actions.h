@@ -10,6 +10,7 @@ struct ReplayOptions {
   ReplaySelection selection;
   RebroadcastOptions rebroadcast;
   ExportOptions export_options;
+  bool exports_for_web = false;
   bool prints_json = false;
 };
 

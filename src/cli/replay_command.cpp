@@ -60,6 +60,8 @@ CommandRunner add_replay_command(CLI::App& command) {
       .add_option("-o,--output", options->export_options.output_path,
                   "A .vxc file, a .wav file, or a directory for PLY files")
       ->required();
+  export_action.add_flag("--web", options->exports_for_web,
+                         "Write a directory that browsers play from any web server");
   export_action.add_flag("--include-off-air", options->export_options.includes_off_air,
                          "Also write what was captured in rehearsal or on hold");
   export_action.add_flag(

@@ -45,6 +45,7 @@ struct StageRecord {
   int color_quality = 60;          // Of the top layer, as in FrameEncoderOptions.
   SharedStageLog log;              // See apply_stage_commands().
   std::vector<StagePriorityBox> priority_boxes;
+  bool allows_rewind = false;  // A ticket also grants the latest show's recording.
   double max_viewer_mbps = 0;  // Limits each viewer's detail, on the wire; 0 for no limit.
   bool operator==(const StageRecord&) const = default;
 };

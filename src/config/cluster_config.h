@@ -57,6 +57,7 @@ struct RelayConfig {
   int lease_duration_s = static_cast<int>(AdmissionOptions{}.lease_duration / 1s);
   int max_sessions_per_ticket = static_cast<int>(AdmissionOptions{}.max_sessions_per_ticket);
   int thread_count = 1;
+  int rewind_cache_mib = 512;
   std::optional<Address> web_listen;
   std::string web_url;  // Defaults to the origin of web_listen.
   std::filesystem::path web_certificate;

@@ -63,6 +63,7 @@ void visit_relay_fields(ConfigFieldVisitor& visitor, RelayConfig& relay) {
   visitor.visit_integer("lease_duration_s", relay.lease_duration_s, {30, 43200});
   visitor.visit_integer("max_sessions_per_ticket", relay.max_sessions_per_ticket, {1, 1'000'000});
   visitor.visit_integer("thread_count", relay.thread_count, thread_count_range);
+  visitor.visit_integer("rewind_cache_mib", relay.rewind_cache_mib, {16, 1 << 20});
   visitor.visit_address("web_listen", relay.web_listen);
   visitor.visit_text("web_url", relay.web_url, {});
   visitor.visit_path("web_certificate", relay.web_certificate);
@@ -98,6 +99,7 @@ void visit_stage_fields(ConfigFieldVisitor& visitor, StageRecord& stage) {
   visitor.visit_number("base_layer_cap_mbps", stage.base_layer_cap_mbps, {0.25, 20});
   visitor.visit_number("max_viewer_mbps", stage.max_viewer_mbps, {0, max_rate_cap_mbps});
   visitor.visit_integer("color_quality", stage.color_quality, {1, 100});
+  visitor.visit_boolean("rewind", stage.allows_rewind);
   std::vector<StagePriorityBox>& boxes = stage.priority_boxes;
   visitor.visit_table_array("priority_boxes", boxes.size(), max_priority_box_count,
                             [&](ConfigFieldVisitor& table, std::size_t index) {

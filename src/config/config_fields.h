@@ -19,6 +19,7 @@ class ConfigFieldVisitor {
   virtual ~ConfigFieldVisitor() = default;
 
   virtual void require_key(std::string_view key) = 0;
+  virtual void visit_boolean(std::string_view key, bool& value) = 0;
   virtual void visit_integer(std::string_view key, int& value, FieldRange<int> range) = 0;
   // An integer for which 0 and a missing key both mean that there is no limit.
   virtual void visit_limit(std::string_view key, int& value, int max_value) {

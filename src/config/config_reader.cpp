@@ -25,6 +25,13 @@ class ConfigTableReader : public ConfigFieldVisitor {
     if (!table_.contains(key)) report_problem(key, "is required");
   }
 
+  void visit_boolean(std::string_view key, bool& value) override {
+    const toml::node* node = find_value(key);
+    if (node == nullptr) return;
+    if (!node->is_boolean()) return reject_value(key, "true or false");
+    value = node->as_boolean()->get();
+  }
+
   void visit_integer(std::string_view key, int& value, FieldRange<int> range) override {
     const toml::node* node = find_value(key);
     if (node == nullptr) return;

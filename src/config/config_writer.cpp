@@ -30,6 +30,10 @@ class ConfigWriter : public ConfigFieldVisitor {
 
   void require_key(std::string_view /*key*/) override {}
 
+  void visit_boolean(std::string_view key, bool& value) override {
+    text_ << fmt::format("{} = {}\n", key, value);
+  }
+
   void visit_integer(std::string_view key, int& value, FieldRange<int> /*range*/) override {
     text_ << fmt::format("{} = {}\n", key, value);
   }

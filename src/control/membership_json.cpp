@@ -40,12 +40,14 @@ static void visit_stage_fields(auto& stage, const auto& visit) {
   visit("show", stage.show);
   visit("color_quality", stage.color_quality);
   visit("priority_boxes", stage.priority_boxes);
+  visit("rewind", stage.allows_rewind);
   visit("max_viewer_mbps", stage.max_viewer_mbps);
   visit("commands", stage.log);
 }
 static void to_json(nlohmann::json& json, const StageRecord& stage) {
   visit_stage_fields(stage, [&](const char* key, const auto& value) { json[key] = value; });
   if (stage.priority_boxes.empty()) json.erase("priority_boxes");
+  if (!stage.allows_rewind) json.erase("rewind");
   if (stage.max_viewer_mbps == 0) json.erase("max_viewer_mbps");
   if (!stage.log.pointer) json.erase("commands");
 }

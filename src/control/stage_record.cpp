@@ -8,7 +8,7 @@ namespace {
 auto get_settings(auto& stage) {
   return std::tie(stage.frame_rate_hz, stage.volume_m, stage.voxel_size_m,
                   stage.base_layer_cap_mbps, stage.color_quality, stage.priority_boxes,
-                  stage.max_viewer_mbps);
+                  stage.allows_rewind, stage.max_viewer_mbps);
 }
 
 }  // namespace

@@ -58,6 +58,8 @@ Result<std::unique_ptr<NodeProcess>> NodeProcess::create(const ClusterConfig& co
                                  {.credentials = *credentials, .listen_address = node->listen});
   VOXCAST_RETURN_IF_ERROR(network);
   process->network_ = std::move(*network);
+  process->credentials_ = *credentials;
+  process->source_ip_ = node->listen.host;
   process->serve_identity();
   return process;
 }

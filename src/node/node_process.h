@@ -32,6 +32,11 @@ class NodeProcess {
   EventLoop& get_loop() { return loop_; }
   const DocumentSigner& get_signer() const { return signer_; }
   Network& get_network() { return *network_; }
+  // Returns a Network for another thread, which only opens connections, with this node's
+  // certificate.
+  Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop) const {
+    return Network::create(loop, {.credentials = credentials_, .source_ip = source_ip_});
+  }
   TimingRoute& get_timing_route() { return timing_route_; }
 
   void serve_status(const StatusProvider& get_role_status);
@@ -49,6 +54,8 @@ class NodeProcess {
   ClusterConfig config_;
   NodeConfig node_;
   FileDescriptor data_directory_lock_;
+  Credentials credentials_;
+  std::string source_ip_;  // That of network_.
   std::shared_ptr<RenewedCertificate> renewed_certificate_;
   std::shared_ptr<CertificateExpiry> certificate_expiry_;
   std::string web_certificate_pem_;  // The last one passed to certificate_expiry_.

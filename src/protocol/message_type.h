@@ -27,6 +27,10 @@ enum class MessageType : std::uint8_t {
   AudioResponse = 0x0f,
   // 0x10 and 0x11 are reserved.
   PlaybackSummary = 0x12,
+  // These three are defined in timeshift/.
+  PartRequest = 0x18,
+  PartFragment = 0x19,
+  PartRefusal = 0x1a,
   TimebaseRequest = 0x20,
   TimebaseResponse = 0x21,
   SubscribeRequest = 0x22,

@@ -79,10 +79,12 @@ struct JoinRequest {
   // ticket. 0 stands for the id in resume_token, or for a new one.
   std::uint64_t viewer_id = 0;
   Duration round_trip_time{};  // The shortest that the viewer has measured on this connection.
+  // The viewer plays the stage's recording: it takes a seat, but gets no live media.
+  bool is_time_shifted = false;
   static auto get_fields(auto& self) {
     return std::tie(self.version, self.request_id, self.send_time, self.stage, self.is_standby,
                     self.is_trial, self.allows_redirect, self.ticket, self.resume_token,
-                    self.resume_point, self.viewer_id, self.round_trip_time);
+                    self.resume_point, self.viewer_id, self.round_trip_time, self.is_time_shifted);
   }
 };
 
@@ -178,11 +180,13 @@ struct SessionStatus {
   // The viewer's link barely carries base layers: another relay's stream would only add to its
   // queue.
   bool is_link_saturated = false;
+  bool allows_rewind = false;  // Of the stage. It is also set in a refusal as TooFar.
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage_state, self.is_media_allowed,
                     self.is_source_idle, self.is_isolated, self.is_draining, self.load,
                     self.newest_capture_time, self.frame_age, self.directory_version,
-                    self.delivery_age, self.frame_jitter, self.is_link_saturated);
+                    self.delivery_age, self.frame_jitter, self.is_link_saturated,
+                    self.allows_rewind);
   }
 };
 

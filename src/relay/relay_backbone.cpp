@@ -12,6 +12,7 @@ constexpr Duration load_update_interval = 50ms;
 void add_audience(AudienceStatus& total, const AudienceStatus& part) {
   total.viewer_count += part.viewer_count;
   total.standby_count += part.standby_count;
+  total.time_shifted_count += part.time_shifted_count;
   total.late_viewer_count += part.late_viewer_count;
   std::ranges::transform(total.viewer_count_by_layer_count, part.viewer_count_by_layer_count,
                          total.viewer_count_by_layer_count.begin(), std::plus());
@@ -250,7 +251,8 @@ void RelayBackbone::record_layer_timing(TimePoint now, const StageName& name,
 void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& stage) {
   const AudienceStatus audience = sum_audience(stage.id);
   SubscriptionLevel demand = publisher_.get_demand(name);
-  if (audience.standby_count > 0) demand = std::max(demand, SubscriptionLevel::Base);
+  if (audience.standby_count + audience.time_shifted_count > 0)
+    demand = std::max(demand, SubscriptionLevel::Base);
   if (audience.viewer_count > 0) demand = SubscriptionLevel::AllLayers;
   const int requested_layer_count = publisher_.count_requested_layers(name);
   update_layer_limit(now, stage,

@@ -8,6 +8,7 @@
 namespace voxcast {
 
 class LogReplica;
+class PartCache;
 struct ViewingSnapshot;
 
 struct RelayOptions {
@@ -16,6 +17,7 @@ struct RelayOptions {
   TimebaseOptions timebase;
   std::uint64_t seed = 0;     // Should differ between runs: viewer identifiers derive from it.
   LogReplica* log = nullptr;  // Optional. It holds the revocations, and must outlive the relay.
+  PartCache* part_cache = nullptr;  // Optional. It must outlive the relay too.
   // Optional. Each shard calls it on its own thread.
   std::function<void(ViewingSnapshot)> handle_viewing_snapshot = {};
 };

@@ -14,7 +14,8 @@ namespace voxcast {
 struct AudienceStatus {
   std::size_t viewer_count = 0;
   std::size_t standby_count = 0;
-  std::size_t late_viewer_count = 0;  // Those whose frames arrive too old to be displayed.
+  std::size_t time_shifted_count = 0;  // They are not part of viewer_count.
+  std::size_t late_viewer_count = 0;   // Those whose frames arrive too old to be displayed.
   // Indexed by the layer count on screen; 0 until a viewer reports.
   std::array<std::size_t, max_layer_count + 1> viewer_count_by_layer_count{};
   Duration max_frame_age{};  // On screen, among the viewers' latest reports.

@@ -14,6 +14,7 @@
 #include "replay/segment_audio_decoder.h"
 #include "replay/staging_directory.h"
 #include "replay/supplement_index.h"
+#include "replay/web_export.h"
 #include "runtime/clock.h"
 
 namespace voxcast {
@@ -56,6 +57,7 @@ class Exporter {
     if (options_.format == ExportFormat::Vxc) VOXCAST_RETURN_IF_ERROR(write_vxc());
     if (options_.format == ExportFormat::Wav) VOXCAST_RETURN_IF_ERROR(write_wav());
     if (options_.format == ExportFormat::Ply) VOXCAST_RETURN_IF_ERROR(write_ply());
+    if (options_.format == ExportFormat::Web) VOXCAST_RETURN_IF_ERROR(write_web());
     return summary_;
   }
 
@@ -259,6 +261,18 @@ class Exporter {
     return summary_.frame_count == 0 ? make_empty_range_error() : writer->finish();
   }
 
+  Status write_web() {
+    WebExportWriter writer(options_.output_path);
+    VOXCAST_RETURN_IF_ERROR(writer.create_directory());
+    VOXCAST_RETURN_IF_ERROR(visit_segments([&](const Segment& segment) {
+      for (const AudioPacket& packet : segment.audio_packets)
+        summary_.audio_packet_count += is_selected(segment, packet.capture_time);
+      return writer.write_segment(segment, {range_.start_time, range_.end_time});
+    }));
+    summary_.frame_count = on_air_frame_count_;
+    return summary_.frame_count == 0 ? make_empty_range_error() : writer.finish();
+  }
+
   Status write_wav() {
     StagingDirectory staging(options_.output_path.parent_path());
     VOXCAST_RETURN_IF_ERROR(staging.create_directories());
@@ -361,7 +375,7 @@ Result<ExportFormat> choose_export_format(const std::filesystem::path& output_pa
 Result<ExportSummary> export_range(ArchiveReader& reader, ReplayRange range,
                                    const ExportOptions& options) {
   reader.cancel_on_termination_signals();
-  if (options.format == ExportFormat::Vxc)
+  if (options.format == ExportFormat::Vxc || options.format == ExportFormat::Web)
     range.start_time = get_interval_start(get_interval_index(range.start_time));
   Result<StageHistory> history = reader.fetch_history(range.stage, &range);
   VOXCAST_RETURN_IF_ERROR(history);

@@ -8,6 +8,7 @@ enum class ExportFormat : std::uint8_t {
   Vxc,  // The stored frames and audio, bit for bit, from the start of the range's first second.
   Wav,  // The sound, with silence for missing packets.
   Ply,  // Exactly the frames of the range, one file each.
+  Web,  // As Vxc, in the files that the page and voxcast-player play from any web server.
 };
 
 // Chooses by the extension. A directory, or a path without an extension, gets PLY files.

@@ -17,6 +17,7 @@
 #include "replay/gap_report.h"
 #include "replay/migration/legacy_recording.h"
 #include "runtime/clock.h"
+#include "timeshift/part_messages.h"
 
 namespace voxcast {
 namespace {
@@ -402,7 +403,11 @@ Status ArchiveReader::delete_show(const StageName& stage, IntervalIndex show_id)
         get_interval_start(gap.last_interval_index + 1) < ranges->front().end_time)
       show.last_interval_index = std::min(show.last_interval_index, gap.last_interval_index);
   }
-  return store_tombstone(show);
+  VOXCAST_RETURN_IF_ERROR(store_tombstone(show));
+  // After this time, no relay serves the show from its cache.
+  if (const StageRecord* record = find_stage(membership_, stage); record && record->allows_rewind)
+    client_.get_loop().run_for(timeline_lease_duration + max_timeline_age);
+  return {};
 }
 
 // A node with a full disk can write the tombstone only after it has removed the show's files.

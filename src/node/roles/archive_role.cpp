@@ -30,6 +30,7 @@ nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk&
           {"pending_segment_count", service.pending_segment_count},
           {"lost_segment_count", service.repair.lost_count},
           {"reported_segments_total", service.reported_segment_count},
+          {"rewind_reads_total", service.rewind_read_count},
           {"repaired_segments_total", service.repair.repaired_count},
           {"restored_manifest_entries_total", service.repair.restored_count},
           {"scrubbed_segments_total", service.scrub.verified_count},
@@ -52,6 +53,8 @@ Status run_archive_role(RoleHost& host) {
   network.add_route(archive_routes::prefix, {Role::Archive, Role::Operator},
                     std::bind_front(&ArchiveNode::handle_request, &node));
   const auto viewings = serve_viewing_records(process);
+  network.add_route(rewind_routes::prefix, {Role::Relay},
+                    std::bind_front(&ArchiveNode::handle_request, &node));
   host.run_role(node, [&](TimePoint) {
     nlohmann::json description = describe_archive(node.get_status(), disk);
     if (description["error"] == "") description["error"] = viewings->get_error();

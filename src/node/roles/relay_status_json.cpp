@@ -17,6 +17,7 @@ Json describe_relay_stage(const RelayStageStatus& stage) {
                       {"child_count", stage.children.size()},
                       {"viewer_count", stage.audience.viewer_count},
                       {"standby_count", stage.audience.standby_count},
+                      {"time_shifted_viewer_count", stage.audience.time_shifted_count},
                       {"late_viewer_count", stage.audience.late_viewer_count},
                       {"levels", levels},
                       {"budget_mbps", stage.audience.budget_mbps},

@@ -9,6 +9,7 @@ struct LocalClusterLayout {
   std::string host = "127.0.0.1";
   std::vector<StageName> stages = {"main"};
   StageState initial_state = StageState::Live;
+  bool allows_rewind = true;
   int rigs_per_stage = 12;
   int encoder_count = 2;
   int relay_count = 3;

@@ -119,7 +119,8 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
   if (const auto cause = find_denial_cause(now, configuration, grant, stage)) return {*cause};
   if (stage == nullptr) return {JoinResult::UnknownStage};
   const Duration frame_age = configuration.get_provable_frame_age(*stage);
-  if (!access.was_admitted && !request.is_standby && stage->state.state != StageState::Ended &&
+  if (!access.was_admitted && !request.is_standby && !request.is_time_shifted &&
+      stage->state.state != StageState::Ended &&
       frame_age > get_max_ready_age(request.round_trip_time)) {
     return {JoinResult::TooFar, stage->id};
   }

@@ -41,10 +41,14 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
   std::vector<ReservationId> reservation_ids;
   const double interval_s = to_seconds(now - std::exchange(egress_update_time_, now));
   served_stream_count_ = 0;
+  time_shifted_count_ = 0;
   for (auto& [connection, session] : sessions_) {
+    if (!session.is_active()) continue;
+    // Live viewers may use the egress share of time-shifted ones, who get what is left.
+    reservation_ids.push_back(session.access.reservation_id);
+    time_shifted_count_ += session.is_time_shifted;
     if (!session.sender) continue;
     const MediaSenderStatus previous = session.sender_status;
-    reservation_ids.push_back(session.access.reservation_id);
     streams.push_back(session.sample_stream());
     const MediaSenderStatus& status = session.sender_status;
     if (status.sent_frame_count > previous.sent_frame_count) {
@@ -57,6 +61,7 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
     counters.repair_packet_count += status.repair_packet_count - previous.repair_packet_count;
   }
   served_stream_count_ = std::min(served_stream_count_, static_cast<double>(streams.size()));
+  served_stream_count_ += static_cast<double>(time_shifted_count_);
   egress_.update_rate_limit(now, streams, budget.get_egress_share_mbps(reservation_ids));
   const double cpu_budget_mbps =
       cpu_.get_rate_fraction() * sum_streams(streams, &StreamSample::demand_mbps);

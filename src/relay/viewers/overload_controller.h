@@ -30,7 +30,7 @@ class OverloadController {
   RelayLoad get_load(int added_viewer_count = 0) const;
   // Returns how many more viewers the thread's CPU can serve at full detail.
   std::size_t count_spare_streams() const {
-    return cpu_.count_spare_streams(fan_out_.get_stream_count());
+    return cpu_.count_spare_streams(fan_out_.get_stream_count() + time_shifted_count_);
   }
   bool is_egress_limited() const { return egress_.get_load() >= 1; }
   CpuGovernor& get_cpu_governor() { return cpu_; }
@@ -48,7 +48,8 @@ class OverloadController {
   EgressGovernor egress_;
   double cpu_rate_limit_mbps_ = std::numeric_limits<double>::infinity();
   std::size_t measured_stream_count_ = 0;
-  double served_stream_count_ = 0;  // As in ThreadState.
+  std::size_t time_shifted_count_ = 0;  // Each counts as a stream that is served in full.
+  double served_stream_count_ = 0;      // As in ThreadState.
   TimePoint egress_update_time_;
 };
 

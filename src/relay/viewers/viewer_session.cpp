@@ -44,7 +44,7 @@ double compute_rate_cap_mbps(const ShardStage& stage, const Ticket& ticket) {
 
 bool ViewerSession::admit_message(TimePoint now, MessageType type) {
   receive_time = now;
-  return type == MessageType::MediaFeedback
+  return type == MessageType::MediaFeedback || type == MessageType::PartRequest
              ? consume_allowance(now, feedback_limit, feedback_limit_time)
              : consume_allowance(now, control_limit, control_limit_time);
 }
@@ -79,11 +79,12 @@ bool ViewerSession::apply_stage_state(const ShardStage* stage, bool is_draining)
   status.stage_state = stage != nullptr ? stage->state.state : StageState::Ended;
   status.is_media_allowed = status.stage_state == StageState::Live ||
                             (is_crew && status.stage_state != StageState::Ended);
+  status.is_media_allowed &= !is_time_shifted;
   status.is_source_idle = stage != nullptr && stage->source_state == SourceState::Idle;
   status.is_isolated = stage != nullptr && stage->source_state == SourceState::Isolated;
   status.is_draining = is_draining;
-  if (sender && stage != nullptr)
-    sender->set_rate_cap(compute_rate_cap_mbps(*stage, access.grant->ticket));
+  if (stage != nullptr) parts.rate_cap_mbps = compute_rate_cap_mbps(*stage, access.grant->ticket);
+  if (sender && stage != nullptr) sender->set_rate_cap(parts.rate_cap_mbps);
   if (sender)
     sender->set_earliest_capture_time(
         std::max(earliest_capture_time, get_first_allowed_time(stage)));
@@ -115,7 +116,7 @@ SessionStatus ViewerSession::make_status(std::uint64_t directory_version) {
 
 void ViewerSession::add_to_audience(AudienceStatus& audience, bool is_egress_limited) const {
   if (!sender) {
-    ++audience.standby_count;
+    ++(is_active() ? audience.time_shifted_count : audience.standby_count);
     return;
   }
   ++audience.viewer_count;

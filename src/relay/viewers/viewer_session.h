@@ -3,13 +3,16 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "delivery/media_sender.h"
+#include "relay/rewind/part_server.h"
 #include "relay/viewers/egress_governor.h"
 #include "relay/viewers/join_policy.h"
 
 namespace voxcast {
 
-// One viewer's connection to a shard: unauthenticated, standby, or active (it has a sender).
+// One viewer's connection to a shard: unauthenticated, standby, or active.
 struct ViewerSession {
+  // True if the session holds a seat: it gets live media, or parts of the recording.
+  bool is_active() const { return sender != nullptr || (is_time_shifted && !is_standby); }
   // Returns false if the message exceeds the session's rate limit for its type.
   bool admit_message(TimePoint now, MessageType type);
   // Limits the pongs of a relay that lacks CPU, whose input queue holds many pings of each viewer.
@@ -42,6 +45,7 @@ struct ViewerSession {
   TimePoint pong_limit_time = TimePoint::min();
   TimePoint audio_limit_time = TimePoint::min();
   TimePoint backfill_limit_time = TimePoint::min();
+  PartAllowance parts;
   ClusterTime earliest_capture_time = ClusterTime::min();  // Set by limit_backfill().
   MediaSender* sender = nullptr;                           // Owned by the FanOut.
   StageId stage_id = 0;     // 0 unless the session is active or standby.
@@ -49,8 +53,9 @@ struct ViewerSession {
   std::optional<std::uint32_t> accepted_request_id;
   std::uint32_t newest_request_id = 0;
   Duration refused_frame_age{};  // As in DistanceRefusal, if that request was refused as TooFar.
-  std::optional<JoinResult> refusal;  // Of that request.
-  bool is_trial = false;              // As in JoinRequest.
+  std::optional<JoinResult> refusal;                 // Of that request.
+  bool is_trial = false;                             // As in JoinRequest.
+  bool is_time_shifted = false, is_standby = false;  // Of the accepted request.
   bool was_redirected = false;
   bool is_orphaned = false;  // Set by update_orphaned_sessions(). The session then gets no media.
   ViewerAccess access;

@@ -45,6 +45,7 @@ ViewerShard::ViewerShard(Transport& transport, const AccessVerifier& verifier,
       join_policy_(verifier, budget, make_random(options, shard_index, "join")),
       directory_(options.name, make_random(options, shard_index, "directory")),
       fan_out_(transport),
+      part_server_(transport, options.part_cache),
       overload_(transport, fan_out_, sessions_, make_random(options, shard_index, "order")),
       handshake_policy_(transport, verifier, budget.get_claim_ledger(),
                         overload_.get_cpu_governor(), configuration_, options.name),
@@ -94,6 +95,8 @@ void ViewerShard::handle_message(TimePoint now, ConnectionId connection, ByteSpa
     fan_out_.handle_feedback(now, connection, message);
   } else if (session.denial) {
     send_control_message(transport_, connection, *session.denial);
+  } else if (type == MessageType::PartRequest) {
+    handle_part_request(now, session, message);
   } else if (message.size() <= max_datagram_message_size || type == MessageType::JoinRequest) {
     handle_control_message(now, session, message);
   }
@@ -188,23 +191,25 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   const bool was_authenticated = session.access.grant.has_value();
   // A copy of a request gets the first answer again, since the viewer acts on only one. Only a
   // relay that was unavailable decides again.
-  JoinResult result = session.sender ? JoinResult::Admitted : JoinResult::Standby;
+  JoinResult result = session.is_active() ? JoinResult::Admitted : JoinResult::Standby;
   if (session.refusal) {
     result = *session.refusal;
   } else if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
     const JoinDecision decision = join_policy_.decide_join(
         now, configuration_, request, session.access, overload_.count_spare_streams() > 0);
     result = decision.result;
-    if (result == JoinResult::TooFar)
-      session.refused_frame_age =
-          configuration_.get_provable_frame_age(*find_stage_configuration(decision.stage_id));
-    if (!session.sender || is_refusal(result)) count_join(report_.sessions, result, request);
+    if (result == JoinResult::TooFar) {
+      const ShardStage& stage = *find_stage_configuration(decision.stage_id);
+      session.refused_frame_age = configuration_.get_provable_frame_age(stage);
+      session.status.allows_rewind = allows_rewind(stage.name);
+    }
+    if (!session.is_active() || is_refusal(result)) count_join(report_.sessions, result, request);
     if (is_refusal(result) && result != JoinResult::Unavailable) session.refusal = result;
     if (!is_refusal(result)) attach_session(now, session, request, decision.stage_id);
-  } else if (session.sender && !request.is_trial && std::exchange(session.is_trial, false)) {
+  } else if (session.is_active() && !request.is_trial && std::exchange(session.is_trial, false)) {
     budget_.confirm_trial(session.access.reservation_id,
                           configuration_.clock->get_cluster_time(now));
-    overload_.apply_limits(session);
+    if (session.sender) overload_.apply_limits(session);
   }
   const JoinResponse response = make_response(now, session, request, result);
   send_control_message(transport_, session.connection, response);
@@ -227,13 +232,14 @@ JoinResponse ViewerShard::make_response(TimePoint now, ViewerSession& session,
     response.frame_interval = from_seconds(1 / stage.frame_rate_hz);
     response.clock = make_clock_sample(now, session, request.send_time);
     response.status = make_status(now, session);
-    if (session.sender) {
+    if (session.is_active()) {
       response.resume_token = join_policy_.issue_resume_token(session.access);
       response.pass = handshake_policy_.issue_pass(*session.access.grant);
     }
   } else if (!is_permanent_refusal(result)) {
     if (result == JoinResult::TooFar)
       response.distance = {request.send_time, session.refused_frame_age};
+    response.status.allows_rewind = response.distance && session.status.allows_rewind;
     response.retry_delay = join_policy_.draw_retry_delay(now, configuration_);
     if (join_policy_.should_redirect(result, request, session.access)) {
       // A viewer that is refused again may be in a region that is full.
@@ -248,10 +254,12 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
   session.stage_id = stage_id;
   session.removed_stage.clear();
   session.accepted_request_id = request.request_id;
-  if (request.is_standby) {
-    stop_stream(now, session, ViewingEnd::Moved);
-  } else {
-    session.is_trial = request.is_trial;
+  const bool needs_stream = !request.is_standby && !request.is_time_shifted;
+  if (!needs_stream) stop_stream(now, session, ViewingEnd::Moved);
+  session.is_standby = request.is_standby;
+  session.is_time_shifted = request.is_time_shifted;
+  if (!request.is_standby) session.is_trial = request.is_trial;
+  if (needs_stream) {
     // The frames that a viewer missed in a failover must not displace the others' new frames.
     const bool allows_backfill = overload_.get_load().get_level() < OverloadLevel::ReducedFrameRate;
     session.limit_backfill(now, configuration_.clock->get_cluster_time(now));
@@ -267,7 +275,8 @@ void ViewerShard::attach_session(TimePoint now, ViewerSession& session, const Jo
 
   const AudienceStatus& reported = report_.audiences.at(stage_id);
   const bool raises_demand =
-      reported.viewer_count == 0 && (!request.is_standby || reported.standby_count == 0);
+      reported.viewer_count == 0 &&
+      (session.sender || reported.standby_count + reported.time_shifted_count == 0);
   if (raises_demand) send_report(now);
 }
 
@@ -275,6 +284,7 @@ void ViewerShard::stop_stream(TimePoint now, ViewerSession& session, ViewingEnd 
   viewings_.end_viewing(now, session, end);
   fan_out_.stop_stream(session.connection);
   session.sender = nullptr;
+  session.is_standby = true;
   session.sender_status = {};
 }
 
@@ -314,7 +324,9 @@ SessionStatus ViewerShard::make_status(TimePoint now, ViewerSession& session) co
   status.frame_age = fan_out_.get_arrival_age(now, session.stage_id);
   status.frame_jitter = delivery_monitor_.get_frame_jitter(session.stage_id);
   status.delivery_age = delivery_monitor_.get_delivery_age(now, session.stage_id);
-  status.load = overload_.get_load(session.sender ? 0 : 1);
+  status.load = overload_.get_load(session.is_active() ? 0 : 1);
+  const ShardStage* stage = find_stage_configuration(session.stage_id);
+  status.allows_rewind = stage != nullptr && allows_rewind(stage->name);
   return status;
 }
 
@@ -368,6 +380,7 @@ void ViewerShard::run_maintenance(TimePoint now) {
                                configuration_.is_draining);
   }
   overload_.update_egress_limits(now, budget_, report_.sessions);
+  update_part_rate(now);
   delivery_monitor_.measure_loss(now, sessions_);
   if (now >= seat_report_time_) {
     seat_report_time_ = now + SeatReport::interval;
@@ -392,6 +405,7 @@ void ViewerShard::update_cpu_limits(TimePoint now) {
 
 void ViewerShard::send_report(TimePoint now) {
   overload_.fill_report(report_);
+  report_.egress_mbps += part_server_.get_egress_mbps();
   report_.sessions.proven_hello_count = handshake_policy_.get_proven_hello_count();
   // A lack of CPU limits the subscription by layer_limit instead.
   const bool is_egress_limited = overload_.is_egress_limited();

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "relay/rewind/part_server.h"
 #include "relay/shard_messages.h"
 #include "relay/viewers/delivery_monitor.h"
 #include "relay/viewers/fan_out.h"
@@ -67,6 +68,11 @@ class ViewerShard : public ConnectionHandler {
   void evict_sessions(TimePoint now, const std::vector<SeatVerdict>& evictions);
   void deny_session(TimePoint now, ViewerSession& session, JoinResult cause);
 
+  // These three are in viewer_shard_rewind.cpp.
+  bool allows_rewind(const StageName& stage) const;
+  void handle_part_request(TimePoint now, ViewerSession& session, ByteSpan message);
+  void update_part_rate(TimePoint now);
+
   void run_maintenance(TimePoint now);
   void update_cpu_limits(TimePoint now);
   void send_report(TimePoint now);
@@ -79,6 +85,7 @@ class ViewerShard : public ConnectionHandler {
   ViewerDirectory directory_;
   ShardConfiguration configuration_;
   FanOut fan_out_;
+  PartServer part_server_;
   std::map<StageId, CaptureOffset> capture_offsets_;
   SessionMap sessions_;
   DeliveryMonitor delivery_monitor_;

@@ -37,7 +37,7 @@ void ViewerShard::update_seats(TimePoint now) {
   for (auto& [connection, session] : sessions_) {
     const bool has_media = session.sender && session.status.is_media_allowed &&
                            fan_out_.get_newest_capture_time(now, session.stage_id);
-    if (!has_media) {
+    if (!has_media && !(session.is_active() && session.is_time_shifted)) {
       session.media_start_time.reset();
     } else if (!session.media_start_time) {
       session.media_start_time = cluster_now;
@@ -47,7 +47,7 @@ void ViewerShard::update_seats(TimePoint now) {
 }
 
 void ViewerShard::record_activity(TimePoint now, const ViewerSession& session) {
-  if (!session.sender) return;
+  if (!session.is_active()) return;
   budget_.record_activity(
       session.access.reservation_id,
       configuration_.clock->get_cluster_time(now) - (now - session.receive_time),
@@ -77,7 +77,7 @@ void ViewerShard::evict_sessions(TimePoint now, const std::vector<SeatVerdict>& 
     const ResumeGrant& grant = *session.access.grant;
     if (displaced_viewers.contains({grant.ticket.id, grant.viewer_id})) {
       deny_session(now, session, JoinResult::TicketInUse);
-    } else if (session.sender && moved_ids.contains(session.access.reservation_id)) {
+    } else if (session.is_active() && moved_ids.contains(session.access.reservation_id)) {
       moved_connections.push_back(connection);
     }
   }
