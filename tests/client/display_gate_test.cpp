@@ -35,6 +35,37 @@ TEST(DisplayGateTest, KeepsAHiddenFrameOnlyAsAReference) {
   EXPECT_TRUE(gate.add_frame(now, make_delta_frame(33ms, 0ms)));
 }
 
+FrameUnits make_tiled_frame(Duration time, std::vector<std::pair<StreamId, Form>> tiles) {
+  FrameUnits frame{.frame_id = {1, ClusterTime(time)}, .units = {{}}};
+  for (const auto& [stream_id, form] : tiles) {
+    frame.tiles.push_back(
+        {{stream_id, ClusterTime(time)},
+         ClusterTime(time - 33ms),
+         {{}, {.layer_index = 1, .form = form, .reference_slices = form == Form::Delta}}});
+  }
+  return frame;
+}
+
+TEST(DisplayGateTest, RejectsAFrameWithATileWhoseChainIsBroken) {
+  TileReferenceChain chain;
+  EXPECT_TRUE(chain.extend_chains(make_tiled_frame(0ms, {{5, Form::Key}, {6, Form::Key}})));
+  EXPECT_TRUE(chain.extend_chains(make_tiled_frame(33ms, {{6, Form::Delta}})));
+  EXPECT_FALSE(chain.extend_chains(make_tiled_frame(66ms, {{5, Form::Delta}, {6, Form::Delta}})));
+  EXPECT_FALSE(chain.extend_chains(make_tiled_frame(99ms, {{5, Form::Delta}, {6, Form::Delta}})));
+  EXPECT_TRUE(chain.extend_chains(make_tiled_frame(132ms, {{5, Form::Key}, {6, Form::Delta}})));
+  ScheduledFrame frame = make_key_frame(50ms);
+  frame.has_tile_references = false;
+  EXPECT_FALSE(DisplayGate().add_frame(now, frame));
+}
+
+TEST(DisplayGateTest, AFrameHasItsTopLayerCompletelyOnlyIfEveryTileHasIt) {
+  FrameUnits frame = make_tiled_frame(0ms, {{5, Form::Key}, {6, Form::Key}});
+  EXPECT_EQ(describe_frame(frame).complete_layer_count, 2);
+  frame.tiles[1].units.push_back({.layer_index = 2});
+  EXPECT_EQ(describe_frame(frame).layer_count, 3);
+  EXPECT_EQ(describe_frame(frame).complete_layer_count, 2);
+}
+
 TEST(DisplayGateTest, RejectsAWholeChainAfterAMissingReference) {
   DisplayGate gate;
   EXPECT_TRUE(gate.add_frame(now, make_key_frame(0ms)));

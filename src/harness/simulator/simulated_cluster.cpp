@@ -86,8 +86,18 @@ std::vector<std::vector<CaptureRecord>> SimulatedCluster::collect_captures() con
     });
     captures.erase(std::ranges::unique(captures, {}, &CaptureRecord::frame_index).begin(),
                    captures.end());
-    std::ranges::sort(captures, {}, &CaptureRecord::timestamp);
   }
+  for (const auto& node : nodes_) {
+    for (const auto& [stage_index, frame_index, tile] : node->published_tiles) {
+      std::vector<CaptureRecord>& captures = stage_captures[stage_index];
+      const auto capture =
+          std::ranges::lower_bound(captures, frame_index, {}, &CaptureRecord::frame_index);
+      if (capture != captures.end() && capture->frame_index == frame_index)
+        capture->tiles.push_back(tile);
+    }
+  }
+  for (std::vector<CaptureRecord>& captures : stage_captures)
+    std::ranges::sort(captures, {}, &CaptureRecord::timestamp);
   return stage_captures;
 }
 

@@ -54,7 +54,8 @@ TEST(MediaFeedback, RoundTripsAcrossWraparoundAndRejectsEveryTruncation) {
       .arrivals = {{0xffff'fffe, 0xffff'ff00, 0xffff'f000}, {5, 900, 4000}},
       .gaps = {{0xffff'ffff, 2}},
       .viewer_report =
-          ViewerReport{200ms, 9000, ReducedFrame{test_start_time, 4}, 300'000, 5000, HeadPose{}, 1},
+          ViewerReport{200ms, 9000, ReducedFrame{test_start_time, 4, get_tile_bit(63) | 2}, 300'000,
+                       5000, HeadPose{}, 1},
       .max_read_delay_us = 70'000};
   Bytes message;
   serialize_media_feedback(feedback, message);
@@ -105,6 +106,41 @@ TEST(BlockHeader, TheLargestViewerHeaderOf16SlicesTakesAQuarterOfTheLimit) {
   EXPECT_LE(bytes.size(), max_block_header_size / 4);
   BlockHeader parsed;
   EXPECT_TRUE(parse_block_header(bytes, parsed));
+}
+
+TEST(BlockHeader, ATileBlockRoundTripsAndRepeatsNoRole) {
+  BlockHeader header{.frame_id = {9, test_start_time},
+                     .is_last = true,
+                     .tile_block_index = max_tile_block_count - 1,
+                     .omits_late_tile = true};
+  const LayerRole track_role{LayerKind::ColorTrack, 1, 0, 2, 2};
+  for (TileId id = 1; id <= 20; ++id) {
+    header.tiles.push_back(
+        {id, {100U + id, test_start_time - 1ms * id}, test_start_time - 40ms, 9, {800, id}, 2, 3});
+    header.layers.insert(header.layers.end(), {{.unit_count = 1}, {.unit_count = 2}});
+    header.units.insert(header.units.end(), {{},
+                                             {1, 0, 3, Form::Delta, 0b11, 50, {}, 0, track_role},
+                                             {1, 2, 3, Form::Fast, 0, 60, {}, 0, track_role}});
+    header.payload_sizes.insert(header.payload_sizes.end(), {10, 20, 30});
+    header.hints.insert(header.hints.end(), 3, {id, 1, 200});
+  }
+  Bytes bytes, reserialized;
+  serialize_block_header(header, bytes);
+  EXPECT_LT(bytes.size(), 20 * 45);
+  BlockHeader parsed;
+  ASSERT_TRUE(parse_block_header(bytes, parsed));
+  EXPECT_EQ(parsed.tiles, header.tiles);
+  EXPECT_EQ(parsed.hints, header.hints);
+  EXPECT_EQ(parsed.units.back().role, track_role);
+  EXPECT_TRUE(parsed.is_last && parsed.omits_late_tile &&
+              parsed.tile_block_index == header.tile_block_index);
+  serialize_block_header(parsed, reserialized);
+  EXPECT_EQ(reserialized, bytes);
+  expect_truncations_rejected(bytes, parse_block_header);
+
+  header.tiles[3].id = 0;
+  serialize_block_header(header, bytes);
+  EXPECT_FALSE(parse_block_header(bytes, parsed));
 }
 
 TEST(CaptureBoundField, KeepsItsTimesAndNeverLowersTheUncertainty) {

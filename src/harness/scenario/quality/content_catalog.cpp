@@ -1,7 +1,9 @@
 #include "harness/scenario/quality/content_catalog.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <functional>
 #include <map>
 
 #include <tbb/parallel_for.h>
@@ -122,6 +124,39 @@ double compute_drawable_fraction(const ContentCatalog::PrefixCost& cost, double 
   if (max_point_count == 0 || cost.upsampled_point_count <= max_point_count) return 1;
   return (max_point_count - cost.coded_point_count) /
          (cost.upsampled_point_count - cost.coded_point_count + 1);
+}
+
+// Calls visit(slice index, layers, upsampling depth) for each slice of sample in a frame with
+// tiles.
+void visit_tiled_slices(const ContentSample& sample, const CaptureRecord& capture,
+                        const DisplayRecord& frame, const auto& visit) {
+  const SliceLayout& layout = sample.slice_layout;
+  SliceMask remaining_slices = get_first_slices(layout.slice_count);
+  for (const DecodedTile& tile : frame.tiles) {
+    const auto published =
+        std::ranges::find(capture.tiles, tile.frame_id, &SimulatedTile::frame_id);
+    if (published == capture.tiles.end()) continue;
+    const bool has_sliced_units = count_decoded_layers(tile.slices) > layout.first_sliced_layer;
+    for (SliceMask mask = remaining_slices & published->slices; mask != 0; mask &= mask - 1) {
+      const int slice = std::countr_zero(mask);
+      visit(slice, layout.get_slice_layers(tile.slices, slice, sample.layers.size()),
+            tile.upsampling_depths[has_sliced_units ? slice : 0]);
+    }
+    remaining_slices &= ~published->slices;
+  }
+  for (; remaining_slices != 0; remaining_slices &= remaining_slices - 1)
+    visit(std::countr_zero(remaining_slices), LayerMask{1}, frame.upsampling_depths[0]);
+}
+
+// A sample's quality is measured without upsampling and with all of it. Each level removes about
+// three quarters of the squared error that upsampling can still remove.
+FrameQuality interpolate_quality(const ContentSample& sample, int layer_index,
+                                 int upsampling_depth) {
+  const int max_depth = sample.layers[layer_index]->role.upsampling_depth;
+  const double fraction = upsampling_depth >= max_depth ? 1
+                                                        : (1 - std::exp2(-2 * upsampling_depth)) /
+                                                              (1 - std::exp2(-2 * max_depth));
+  return sample.measurement.get_rung_quality(layer_index, fraction);
 }
 
 }  // namespace
@@ -247,14 +282,33 @@ const ContentCatalog::FrameGroup& ContentCatalog::get_group(int stage_index,
 FrameQuality ContentCatalog::score_frame(const CaptureRecord& capture,
                                          const DisplayRecord& frame) const {
   const ContentSample& sample = get_frame(frame.stage_index, capture.frame_index);
-  return sample.measurement.get_quality(frame.slices, sample.slice_layout, frame.upsampled_percent);
+  if (frame.tiles.empty())
+    return sample.measurement.get_quality(frame.slices, sample.slice_layout,
+                                          frame.upsampled_percent);
+  QualityMean mean;
+  visit_tiled_slices(sample, capture, frame, [&](int slice, LayerMask layers, int depth) {
+    const int top_layer = std::bit_width(layers) - 1;
+    const int color_layer =
+        std::bit_width(layers & ~unsigned{sample.measurement.geometry_layers}) - 1;
+    FrameQuality quality = interpolate_quality(sample, top_layer, depth);
+    // As in FrameMeasurement::get_quality().
+    if (color_layer < top_layer - 1)
+      quality.luma_psnr_db = interpolate_quality(sample, color_layer, depth).luma_psnr_db;
+    mean.add_quality(quality, sample.slice_layout.point_fractions[slice]);
+  });
+  return mean.get_mean();
 }
 
 DisplayedErrors ContentCatalog::get_displayed_errors(const CaptureRecord& capture,
                                                      const DisplayRecord& frame) const {
   const ContentSample& sample = get_frame(frame.stage_index, capture.frame_index);
   DisplayedErrors errors(sample.view_measurement, sample.patch_slices);
-  errors.set_slices(frame, sample.slice_layout);
+  if (frame.tiles.empty()) {
+    errors.set_slices(frame, sample.slice_layout);
+  } else {
+    visit_tiled_slices(sample, capture, frame,
+                       std::bind_front(&DisplayedErrors::set_slice, &errors));
+  }
   return errors;
 }
 

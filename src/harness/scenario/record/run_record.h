@@ -40,10 +40,18 @@ inline void add_received_size(std::vector<std::uint32_t>& sizes, RunTime time, s
   sizes[second] += size;
 }
 
+// A simulated tile consists of some slices of its capture's ContentSample.
+struct SimulatedTile {
+  FrameId frame_id;
+  SliceMask slices = 0;
+  bool operator==(const SimulatedTile&) const = default;
+};
+
 struct CaptureRecord {
   ClusterTime timestamp;         // As stamped by a rig. Frames are matched to the nearest one.
   RunTime time{};                // The true instant of the capture.
   std::int64_t frame_index = 0;  // Counted from time 0, through all cycles.
+  std::vector<SimulatedTile> tiles = {};  // Only of a simulation, which is never serialized.
   bool operator==(const CaptureRecord&) const = default;
 };
 

@@ -46,8 +46,10 @@ struct SimulatedNode {
   ClusterTime saved_cluster_time;
 
   std::vector<CaptureRecord> captures;  // Rigs only.
-  Duration encode_cpu_time{};           // Encoders only.
-  std::optional<double> core_limit;     // Under cpu_limit: encoders, and relays with a core count.
+  // Encoders only: the tiles that it published, each with the stage's index and its capture's.
+  std::vector<std::tuple<int, std::int64_t, SimulatedTile>> published_tiles;
+  Duration encode_cpu_time{};        // Encoders only.
+  std::optional<double> core_limit;  // Under cpu_limit: encoders, and relays with a core count.
 
   Machine machine;
   Endpoint endpoint;

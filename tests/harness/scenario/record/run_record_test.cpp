@@ -20,6 +20,21 @@ TEST(DisplayLog, RoundTripsCompactly) {
   EXPECT_LT(run.make_log().get_bytes().size(), 11 * run.frames.size());
 }
 
+TEST(DisplayLog, RoundTripsTilesThatChangeTheirOrder) {
+  const DecodedTile first{{3, ClusterTime(1s)}, {1, 1, 0b101}, {1, 0, 2}},
+      second{{4, ClusterTime(1s - 2ms)}, {1, 1}};
+  DecodedTile changed = first;
+  changed.slices[2] = all_slices;
+  changed.upsampling_depths[63] = 3;
+  std::vector<DisplayRecord> frames;
+  DisplayLog log;
+  for (const std::vector<DecodedTile>& tiles : std::vector<std::vector<DecodedTile>>{
+           {first}, {second, first}, {changed, second}, {}, {second}})
+    log.append_record(frames.emplace_back(
+        DisplayRecord{.frame_id = {9, ClusterTime(1s)}, .slices = {1}, .tiles = tiles}));
+  EXPECT_EQ(DisplayLog::parse_bytes(log.get_bytes()).value().decode_records(), frames);
+}
+
 TEST(RunRecord, RoundTripsAndRejectsEveryTruncation) {
   RunRecord record{.engine = "loadtest",
                    .invalid_reasons = {"late"},
