@@ -59,11 +59,13 @@ void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
     if (const auto offset = layer->layer->get_max_capture_offset())
       update_capture_offset(now, layer->stage_id, *offset);
     fan_out_.add_layer(now, configuration_.clock->get_cluster_time(now), *layer);
-    if (layer->layer->layer_index == 0) {
+    if (layer->layer->layer_index == 0 && layer->layer->tile_id == 0) {
       delivery_monitor_.add_frame(now, layer->stage_id,
                                   fan_out_.get_arrival_age(now, layer->stage_id));
     }
-    full_layer_count_ = layer->layer->full_layer_count;
+    // The base layer of a stage with tiles says nothing about their layers.
+    if (layer->layer->full_layer_count > 1 || full_layer_count_ == 0)
+      full_layer_count_ = layer->layer->full_layer_count;
   } else if (const auto* audio = std::get_if<ShardAudio>(&update)) {
     const ClusterTime cluster_now = configuration_.clock->get_cluster_time(now);
     fan_out_.add_audio(now, cluster_now, *audio);
