@@ -37,7 +37,7 @@ Status serve_dashboard(OperatorClient& client, const DashboardOptions& options) 
 
 CommandRunner add_dashboard_command(CLI::App& command) {
   const auto options = std::make_shared<DashboardOptions>();
-  command.add_option("--listen", options->listen, "HOST:PORT to serve the page on");
+  command.add_option("--listen", options->listen, "HOST:PORT to serve the page and the API on");
   CLI::Option* const certificate = command.add_option(
       "--certificate", options->certificate_path, "Serve HTTPS with this PEM certificate chain");
   certificate->needs(
@@ -50,9 +50,9 @@ CommandRunner add_dashboard_command(CLI::App& command) {
       command, [options](OperatorClient& client) { return serve_dashboard(client, *options); });
 }
 
-const CommandRegistration registration("dashboard",
-                                       "Serve the live web dashboard and print its address",
-                                       add_dashboard_command);
+const CommandRegistration registration(
+    "dashboard", "Serve the web dashboard and the HTTP API, and print its address",
+    add_dashboard_command);
 
 }  // namespace
 }  // namespace voxcast

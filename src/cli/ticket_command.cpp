@@ -3,13 +3,10 @@
 
 #include "cli/cluster_options.h"
 #include "config/config_file.h"
-#include "config/credential_directory.h"
-#include "control/log/revocation_set.h"
 #include "control/membership_json.h"
 #include "formats/text_lines.h"
 #include "node/provisioning.h"
 #include "operator/ticket_control.h"
-#include "runtime/file.h"
 #include "security/tickets.h"
 
 namespace voxcast {
@@ -55,20 +52,6 @@ std::vector<std::string> split_into_lines(const std::vector<std::string>& argume
     for (const std::string& line : lines) result.emplace_back(remove_byte_order_mark(line));
   }
   return result;
-}
-
-// Each argument is a ticket or an id. Only a genuine ticket tells when its revocation may expire.
-std::vector<Revocation> make_revocations(const ClusterConfig& config,
-                                         const std::vector<std::string>& arguments) {
-  const Result<std::string> public_key =
-      read_text_file(CredentialDirectory{config.credentials_directory}.get_ticket_public_key());
-  std::vector<Revocation> revocations;
-  for (const std::string& argument : arguments) {
-    revocations.push_back({read_ticket_id(argument).value_or(argument)});
-    if (const auto time = read_verified_expiry_time(public_key ? *public_key : "", argument))
-      revocations.back().expiry_time = *time + revocation_retention;
-  }
-  return revocations;
 }
 
 Status run_revocation(const TicketOptions& options) {

@@ -15,6 +15,9 @@ std::filesystem::path get_default_config_path();
 // An error names the file, the key, its value and what is allowed.
 Result<ClusterConfig> load_config(const std::filesystem::path& path);
 
+// text holds keys of a table [stages.NAME]. The settings that it omits stay.
+Status apply_stage_settings_toml(std::string_view text, StageRecord& stage);
+
 std::string format_config(const ClusterConfig& config);
 // Writes config to config.path, atomically.
 Status save_config(const ClusterConfig& config);

@@ -206,6 +206,17 @@ std::filesystem::path get_default_config_path() {
   return path != nullptr ? path : std::filesystem::path(default_cluster_directory) / "voxcast.toml";
 }
 
+Status apply_stage_settings_toml(std::string_view text, StageRecord& stage) {
+  try {
+    const toml::table table = toml::parse(text);
+    ConfigTableReader reader(table, "settings", "");
+    visit_stage_fields(reader, stage);
+    return reader.finish_table();
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::InvalidInput, fmt::format("settings: {}", error.description()));
+  }
+}
+
 Result<ClusterConfig> load_config(const std::filesystem::path& path) {
   const Result<toml::table> root = parse_toml_file(path);
   VOXCAST_RETURN_IF_ERROR(root);

@@ -26,6 +26,8 @@ struct CredentialDirectory {
   std::filesystem::path get_ticket_public_key() const { return directory / "ticket.pub"; }
   // Shared by the relays, which sign and verify resume tokens with it.
   std::filesystem::path get_resume_key() const { return directory / "resume.key"; }
+  // For an ApiTokenStore. No node's name has a dot.
+  std::filesystem::path get_api_tokens() const { return directory / "api.tokens"; }
   // A ticket for every stage, which `voxcast up` writes for `voxcast watch`.
   std::filesystem::path get_demo_ticket() const { return directory / "demo.ticket"; }
 };

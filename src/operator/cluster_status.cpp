@@ -7,6 +7,7 @@
 #include "control/log/stage_log.h"
 #include "node/status_group.h"
 #include "operator/alarms.h"
+#include "operator/capacity.h"
 #include "operator/status_text.h"
 #include "security/node_protocol.h"
 
@@ -220,6 +221,7 @@ Json summarize_cluster(std::vector<StageRecord> stages, Json nodes, bool has_con
                  {"spare_viewer_count", spare_viewer_count},
                  {"stages", std::move(summaries)},
                  {"nodes", std::move(nodes)}};
+  add_full_rate_capacity(status, stages);
   status["alarms"] = derive_alarms(status);
   return status;
 }

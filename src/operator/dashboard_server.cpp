@@ -5,12 +5,13 @@
 #include <fmt/format.h>
 
 #include "cluster/topology.h"
+#include "config/credential_directory.h"
 #include "control/json_types.h"
 #include "node/metrics_format.h"
 #include "node/roles/roles.h"
 #include "node/web_assets.h"
 #include "operator/alarms.h"
-#include "operator/stage_control.h"
+#include "operator/api/api_operations.h"
 #include "runtime/clock.h"
 #include "security/openssl.h"
 
@@ -18,13 +19,6 @@ namespace voxcast {
 namespace {
 
 constexpr Duration poll_interval = 1s;
-
-bool has_access_token(const HttpRequest& request, const std::string& access_token) {
-  const auto header = request.headers.find("authorization");
-  return header != request.headers.end() &&
-         is_equal_in_constant_time(as_byte_span(header->second),
-                                   as_byte_span("Bearer " + access_token));
-}
 
 double get_unix_time_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -41,7 +35,9 @@ std::string make_dashboard_token(const OperatorClient& client, DashboardAccess a
 }
 
 DashboardServer::DashboardServer(OperatorClient& client)
-    : client_(client), membership_(make_initial_membership(client.get_config())) {}
+    : client_(client),
+      membership_(make_initial_membership(client.get_config())),
+      router_(std::bind_front(&DashboardServer::authenticate_token, this)) {}
 
 Result<std::string> DashboardServer::open_listener(const WebListenerOptions& options) {
   Result<HttpHandler> assets = load_web_assets(get_web_asset_directory(), "/dashboard/index.html");
@@ -49,16 +45,30 @@ Result<std::string> DashboardServer::open_listener(const WebListenerOptions& opt
   const Result<std::uint16_t> port = client_.get_network().open_web_listener(options);
   VOXCAST_RETURN_IF_ERROR(port);
   client_.get_network().add_web_route("/", std::move(*assets));
-  using enum DashboardAccess;
-  add_data_route("/api/status", Read, "application/json", &DashboardServer::produce_status);
-  add_data_route("/api/preview", Read, "image/png", &DashboardServer::produce_preview);
-  add_data_route("/api/stage", Control, "text/plain", &DashboardServer::change_stage_state);
-  add_data_route("/metrics", Read, metrics_content_type, &DashboardServer::produce_metrics);
+  router_.add_operation({"GET", "/api/v1/status", ApiScope::ReadStatus,
+                         std::bind_front(&DashboardServer::serve_status, this)});
+  router_.add_operation({"GET", "/metrics", ApiScope::ReadStatus,
+                         std::bind_front(&DashboardServer::serve_metrics, this)});
+  router_.add_operation({"GET",
+                         "/api/v1/stages/preview",
+                         ApiScope::ReadPreviews,
+                         std::bind_front(&DashboardServer::serve_preview, this),
+                         {"stage"}});
+  add_api_operations(router_, client_, reports_, [this]() -> Result<std::vector<NodeRecord>> {
+    VOXCAST_RETURN_IF_ERROR(check_started());
+    return membership_.nodes;
+  });
+  for (const char* prefix : {"/api/", "/metrics"}) {
+    client_.get_network().add_web_route(
+        prefix, [this](TimePoint, HttpRequest request, HttpResponder responder) {
+          router_.handle_request(std::move(request), std::move(responder));
+        });
+  }
   tasks_.start_task(poll_membership());
   tasks_.start_task(poll_timings());
   return fmt::format("{}://{}/#token={}", options.certificate_path.empty() ? "http" : "https",
                      format_address({options.listen_address.host, *port}),
-                     make_dashboard_token(client_, Control));
+                     make_dashboard_token(client_, DashboardAccess::Control));
 }
 
 // A loop of its own, so that a timeout of the control nodes does not delay the status.
@@ -104,65 +114,54 @@ Task<Status> DashboardServer::poll_timings() {
   }
 }
 
-void DashboardServer::add_data_route(const std::string& path, DashboardAccess access,
-                                     const std::string& content_type, Producer producer) {
-  client_.get_network().add_web_route(path, [=, this](TimePoint, HttpRequest request,
-                                                      const HttpResponder& respond) {
-    const auto refuse = [&](ErrorCode code, const char* message) {
-      respond(make_http_response(make_error(code, message)));
-    };
-    const bool has_control_access =
-        has_access_token(request, make_dashboard_token(client_, DashboardAccess::Control));
-    if (!has_control_access) {
-      if (!has_access_token(request, make_dashboard_token(client_, DashboardAccess::Read)))
-        return refuse(ErrorCode::PermissionDenied,
-                      "the access token is missing or wrong; open the whole link that `voxcast "
-                      "dashboard` or `voxcast up` prints");
-      if (access != DashboardAccess::Read)
-        return refuse(ErrorCode::PermissionDenied, "the access token is read-only");
-    }
-    if (last_status_.is_null())
-      return refuse(ErrorCode::Unavailable, "the dashboard server is starting");
-    // produce_status() does not suspend, so it reports this request's access.
-    last_status_["can_change_stages"] = has_control_access;
-    tasks_.start_task((this->*producer)(std::move(request.body)), [=](Result<std::string> body) {
-      respond(make_http_response(std::move(body), content_type));
-    });
-  });
+Result<ApiGrant> DashboardServer::authenticate_token(std::string_view token) const {
+  if (ApiTokenStore::has_token_prefix(token)) {
+    const CredentialDirectory credentials{client_.get_config().credentials_directory};
+    return ApiTokenStore(credentials.get_api_tokens())
+        .verify_token(token,
+                      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()));
+  }
+  const auto has_access = [&](DashboardAccess access) {
+    return is_equal_in_constant_time(as_byte_span(token),
+                                     as_byte_span(make_dashboard_token(client_, access)));
+  };
+  if (has_access(DashboardAccess::Read))
+    return ApiGrant{"read-only", {ApiScope::ReadStatus, ApiScope::ReadPreviews}};
+  if (!has_access(DashboardAccess::Control)) {
+    return make_error(
+        ErrorCode::PermissionDenied,
+        "the access token is missing or wrong; open the whole link that `voxcast "
+        "dashboard` or `voxcast up` prints, or send a token of `voxcast token create` as "
+        "Authorization: Bearer TOKEN");
+  }
+  ApiGrant grant{"dashboard"};
+  for (std::size_t index = 0; index < api_scope_names.size(); ++index)
+    grant.scopes.insert(static_cast<ApiScope>(index));
+  return grant;
 }
 
-Task<Result<std::string>> DashboardServer::produce_status(std::string /*body*/) {
+Status DashboardServer::check_started() const {
+  if (!last_status_.is_null()) return {};
+  return make_error(ErrorCode::Unavailable, "the dashboard server is starting");
+}
+
+ApiResult DashboardServer::serve_status(ApiRequest request) {
+  VOXCAST_CO_RETURN_IF_ERROR(check_started());
   last_status_["server_time_seconds"] = get_unix_time_seconds();
-  co_return dump_json(last_status_);
+  last_status_["can_change_stages"] = request.scopes.contains(ApiScope::ControlStages);
+  co_return make_json_response(last_status_);
 }
 
-Task<Result<std::string>> DashboardServer::produce_metrics(std::string /*body*/) {
-  co_return format_alarm_metrics(last_status_["alarms"], last_status_["nodes"]) +
-      phase_monitor_.format_metrics();
+ApiResult DashboardServer::serve_metrics(ApiRequest /*request*/) {
+  VOXCAST_CO_RETURN_IF_ERROR(check_started());
+  co_return make_http_response(format_alarm_metrics(last_status_["alarms"], last_status_["nodes"]) +
+                                   phase_monitor_.format_metrics(),
+                               metrics_content_type);
 }
 
-Task<Result<std::string>> DashboardServer::change_stage_state(std::string body) {
-  const auto change = convert_json(body, [](const nlohmann::json& json) {
-    std::optional<StageCondition> condition;
-    if (json.contains("expected_change_time")) {
-      condition = StageCondition{json["expected_change_time"].get<ClusterTime>(),
-                                 json.value("allows_same_show", false)};
-      if (json.contains("deadline_seconds")) {
-        const double remaining_s = json["deadline_seconds"].get<double>() - get_unix_time_seconds();
-        condition->deadline =
-            get_monotonic_time() + from_seconds(std::clamp(remaining_s, 0.0, 60.0));
-      }
-    }
-    return std::tuple(json.at("name").get<StageName>(), json.at("state").get<StageState>(),
-                      condition);
-  });
-  VOXCAST_CO_RETURN_IF_ERROR(change);
-  const auto& [name, state, condition] = *change;
-  VOXCAST_CO_RETURN_IF_ERROR(co_await set_stage_state(client_, name, state, condition));
-  co_return std::string();
-}
-
-Task<Result<std::string>> DashboardServer::produce_preview(StageName stage_name) {
+ApiResult DashboardServer::serve_preview(ApiRequest request) {
+  VOXCAST_CO_RETURN_IF_ERROR(check_started());
+  const StageName stage_name = request.get_parameter("stage");
   nlohmann::json encoder_name;
   for (const nlohmann::json& stage : last_status_["stages"]) {
     if (stage["name"] == stage_name) encoder_name = stage["primary_encoder"];
@@ -174,9 +173,11 @@ Task<Result<std::string>> DashboardServer::produce_preview(StageName stage_name)
   if (!address)
     co_return make_error(ErrorCode::NotFound,
                          fmt::format("no encoder runs stage {}", quote_text(stage_name)));
-  co_return co_await call_node(
+  Result<std::string> image = co_await call_node(
       client_.get_http_client(), *address, Role::Encoder,
       {.target = preview_route, .body = stage_name, .server_name = encoder_name.get<NodeName>()});
+  VOXCAST_CO_RETURN_IF_ERROR(image);
+  co_return make_http_response(std::move(image), "image/png");
 }
 
 }  // namespace voxcast

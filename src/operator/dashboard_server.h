@@ -1,8 +1,10 @@
 #pragma once
 
+#include "operator/api/api_router.h"
 #include "operator/cluster_history.h"
 #include "operator/cluster_status.h"
 #include "operator/phase_monitor.h"
+#include "operator/report_reader.h"
 
 namespace voxcast {
 
@@ -13,9 +15,8 @@ enum class DashboardAccess : std::uint8_t { Read, Control };
 // The token is derived from the operator's private key, so it survives a restart of the server.
 std::string make_dashboard_token(const OperatorClient& client, DashboardAccess access);
 
-// Polls the cluster, and serves the dashboard page, its data and its metrics, on an
-// OperatorClient's loop. The data includes previews of stages that are off air, so it needs an
-// access token, which is part of the page's URL.
+// Polls the cluster, and serves the dashboard page, the HTTP API and the metrics, on an
+// OperatorClient's loop. The page uses the API with an access token that is part of its URL.
 class DashboardServer {
  public:
   explicit DashboardServer(OperatorClient& client);
@@ -24,17 +25,14 @@ class DashboardServer {
   Result<std::string> open_listener(const WebListenerOptions& options);
 
  private:
-  using Producer = Task<Result<std::string>> (DashboardServer::*)(std::string body);
-
   Task<Status> poll_membership();
   Task<Status> poll_status();
   Task<Status> poll_timings();
-  void add_data_route(const std::string& path, DashboardAccess access,
-                      const std::string& content_type, Producer producer);
-  Task<Result<std::string>> produce_status(std::string body);
-  Task<Result<std::string>> produce_metrics(std::string body);
-  Task<Result<std::string>> produce_preview(StageName stage_name);
-  Task<Result<std::string>> change_stage_state(std::string body);
+  Result<ApiGrant> authenticate_token(std::string_view token) const;
+  Status check_started() const;
+  ApiResult serve_status(ApiRequest request);
+  ApiResult serve_metrics(ApiRequest request);
+  ApiResult serve_preview(ApiRequest request);
 
   OperatorClient& client_;
   Membership membership_;  // The last one that a control node returned.
@@ -42,6 +40,8 @@ class DashboardServer {
   ClusterHistory history_;
   PhaseMonitor phase_monitor_{client_.get_http_client()};
   nlohmann::json last_status_;
+  ReportReader reports_{client_};
+  ApiRouter router_;
   TaskGroup tasks_;
 };
 

@@ -18,6 +18,8 @@ using Json = nlohmann::json;
 
 constexpr Duration show_list_timeout = 3s;
 constexpr Duration page_timeout = 15s;
+// A collector that was down has missed some records.
+constexpr std::size_t min_copy_count = viewing_copy_count - 1;
 // Each holds all copies of a show's records in memory.
 constexpr long max_show_reader_count = 4;
 
@@ -55,7 +57,7 @@ class Collectors {
 
   bool have_all_failed() const { return failed_names_.size() == node_count_; }
   Status check_completeness() const {
-    if (failed_names_.size() < std::min(node_count_, viewing_copy_count)) return {};
+    if (failed_names_.size() < std::min(node_count_, min_copy_count)) return {};
     return make_error(ErrorCode::Unavailable,
                       fmt::format("records may be missing, since {} did not answer ({})",
                                   fmt::join(failed_names_, ", "), last_error_));

@@ -102,7 +102,9 @@ std::string format_ticket(const Json& document) {
       text += fmt::format(row_format, format_time(row, "start_time"), format_time(row, "end_time"),
                           relay, format_usage(row), get_text(row, "end_cause"));
     };
-    for (const Json& session : viewing["sessions"]) add_row(session, get_text(session, "relay"));
+    for (const Json& session : viewing["sessions"])
+      add_row(session,
+              get_text(session, "relay") + (session["is_time_shifted"] ? " (rewind)" : ""));
     if (viewing["sessions"].size() > 1) add_row(viewing, "(all)");
   }
   return text;

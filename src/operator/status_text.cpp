@@ -82,6 +82,15 @@ std::string format_stage(const Json& stage) {
       late_viewers, archive);
 }
 
+std::string describe_full_rate_capacity(const Json& stage) {
+  if (stage.value("viewer_mbps", Json()).is_null())
+    return fmt::format("  unknown at the rate of stage {}, until it has frames\n",
+                       get_text(stage, "name"));
+  return fmt::format("  {} viewers at the {:.1f} Mbit/s of stage {}\n",
+                     get_number(stage, "spare_full_rate_viewer_count"),
+                     get_number(stage, "viewer_mbps"), get_text(stage, "name"));
+}
+
 std::string describe_stages(const Json& node) {
   std::vector<std::string> parts;
   for (const Json& stage : node["stages"]) {
@@ -143,8 +152,10 @@ std::string format_status_text(const Json& status) {
                         get_text(node, "state"), get_text(node, "version"),
                         get_text(node, "time_service"), get_text(node, "activity"));
   }
-  return text +
-         fmt::format("\nSpare capacity: {} viewers\n", get_number(status, "spare_viewer_count"));
+  text += fmt::format("\nSpare capacity: {} viewers, with as little as the base layer\n",
+                      get_number(status, "spare_viewer_count"));
+  for (const Json& stage : status["stages"]) text += describe_full_rate_capacity(stage);
+  return text;
 }
 
 }  // namespace voxcast

@@ -4,12 +4,16 @@
 
 #include <fmt/core.h>
 
+#include "config/credential_directory.h"
 #include "control/control_routes.h"
 #include "control/log/command_log.h"
 #include "control/log/log_messages.h"
+#include "control/log/revocation_set.h"
 #include "control/revocations.h"
 #include "node/node_process.h"
 #include "operator/command_confirmation.h"
+#include "runtime/file.h"
+#include "security/tickets.h"
 
 namespace voxcast {
 namespace {
@@ -34,6 +38,19 @@ Task<std::vector<NodeRecord>> send_batch(OperatorClient& client, std::vector<Nod
 }
 
 }  // namespace
+
+std::vector<Revocation> make_revocations(const ClusterConfig& config,
+                                         const std::vector<std::string>& arguments) {
+  const Result<std::string> public_key =
+      read_text_file(CredentialDirectory{config.credentials_directory}.get_ticket_public_key());
+  std::vector<Revocation> revocations;
+  for (const std::string& argument : arguments) {
+    revocations.push_back({read_ticket_id(argument).value_or(argument)});
+    if (const auto time = read_verified_expiry_time(public_key ? *public_key : "", argument))
+      revocations.back().expiry_time = *time + revocation_retention;
+  }
+  return revocations;
+}
 
 Task<Result<std::vector<NodeName>>> revoke_tickets(OperatorClient& client,
                                                    std::vector<Revocation> revocations) {

@@ -33,7 +33,8 @@ struct ShowKey {
   static auto get_fields(auto& self) { return std::tie(self.stage, self.boundary_time); }
 };
 
-// One viewer's time with one show on one relay. A viewing has one for each relay that it used.
+// One viewer's time with one show on one relay, either live or time-shifted. A viewing has several
+// if that changes.
 struct ViewingRecord {
   // These two identify the record. source_id is random for each run of a relay's thread.
   std::uint64_t source_id = 0;
@@ -43,6 +44,7 @@ struct ViewingRecord {
   std::string ticket_id;
   std::uint64_t viewer_id = 0;
   bool is_crew = false;
+  bool is_time_shifted = false;
   // These two are empty in an upload.
   NodeName relay;
   std::string region;
@@ -54,8 +56,8 @@ struct ViewingRecord {
   bool operator==(const ViewingRecord&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.source_id, self.sequence_number, self.version, self.show, self.ticket_id,
-                    self.viewer_id, self.is_crew, self.relay, self.region, self.start_time,
-                    self.end_time, self.end, self.sent_size, self.playback);
+                    self.viewer_id, self.is_crew, self.is_time_shifted, self.relay, self.region,
+                    self.start_time, self.end_time, self.end, self.sent_size, self.playback);
   }
 };
 

@@ -145,13 +145,17 @@ std::string join_distinct(Records viewing, std::string ViewingRecord::* member) 
   return fmt::format("{}", fmt::join(names, " "));
 }
 
-// Returns each arrival as 1 and each departure as -1, sorted by time.
+// Returns each arrival as 1 and each departure as -1, sorted by time. It ends with the last live
+// viewer, if there was one: those of the next days would leave the show a few samples.
 std::vector<std::pair<ClusterTime, int>> list_audience_changes(
     const std::vector<Records>& viewings) {
   std::vector<std::pair<ClusterTime, int>> changes;
+  std::optional<ClusterTime> last_live_time;
   for (const Records viewing : viewings) {
     for (const ViewingRecord& record : viewing) {
       const ClusterTime end_time = record.end_time + 1us;
+      if (!record.is_time_shifted)
+        last_live_time = std::max(last_live_time.value_or(end_time), end_time);
       if (&record != viewing.data() &&
           record.start_time <= changes.back().first + max_failover_gap) {
         changes.back().first = std::max(changes.back().first, end_time);
@@ -161,6 +165,8 @@ std::vector<std::pair<ClusterTime, int>> list_audience_changes(
     }
   }
   std::ranges::sort(changes);
+  if (last_live_time)
+    std::erase_if(changes, [&](const auto& change) { return change.first > *last_live_time; });
   return changes;
 }
 
@@ -287,6 +293,7 @@ Json describe_viewings(Records records, const std::vector<StoredShow>& shows) {
       description["sessions"].push_back(describe_usage(
           {{"relay", record.relay},
            {"region", record.region},
+           {"is_time_shifted", record.is_time_shifted},
            {"start_time", format_time(record.start_time)},
            {"end_time", format_time(record.end_time)},
            {"end_cause", std::string(end_names[static_cast<std::size_t>(record.end)])}},

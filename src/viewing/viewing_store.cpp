@@ -24,8 +24,8 @@ constexpr const char* schema = R"(
     min_retention_time INTEGER, PRIMARY KEY (stage, boundary_time)) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS records (
     source_id INTEGER, sequence_number INTEGER, version INTEGER, stage TEXT, boundary_time INTEGER,
-    ticket_id TEXT, viewer_id INTEGER, is_crew INTEGER, relay TEXT, region TEXT,
-    start_time INTEGER, end_time INTEGER, end_cause INTEGER, sent_bytes INTEGER,
+    ticket_id TEXT, viewer_id INTEGER, is_crew INTEGER, is_time_shifted INTEGER, relay TEXT,
+    region TEXT, start_time INTEGER, end_time INTEGER, end_cause INTEGER, sent_bytes INTEGER,
     watched_seconds INTEGER, good_seconds INTEGER, freeze_count INTEGER, frozen_ms INTEGER,
     longest_freeze_ms INTEGER, frame_count INTEGER, layer_sum INTEGER, full_layer_sum INTEGER,
     age_sum_ms INTEGER, retention_time INTEGER,
@@ -39,7 +39,7 @@ constexpr const char* changing_columns =
     "frozen_ms, longest_freeze_ms, frame_count, layer_sum, full_layer_sum, age_sum_ms";
 constexpr const char* constant_columns =
     "source_id, sequence_number, relay, stage, boundary_time, ticket_id, viewer_id, is_crew, "
-    "region, start_time";
+    "is_time_shifted, region, start_time";
 
 // In the order of changing_columns, then constant_columns.
 auto get_columns(auto& record) {
@@ -48,7 +48,7 @@ auto get_columns(auto& record) {
       PlaybackTotals::get_fields(record.playback),
       std::tie(record.source_id, record.sequence_number, record.relay, record.show.stage,
                record.show.boundary_time, record.ticket_id, record.viewer_id, record.is_crew,
-               record.region, record.start_time));
+               record.is_time_shifted, record.region, record.start_time));
 }
 
 SqliteDatabase open_database(const std::filesystem::path& path) {
@@ -84,7 +84,7 @@ Status ViewingStore::add_records(std::span<const ViewingRecord> records, Duratio
     database.execute_script("BEGIN IMMEDIATE");
     SqliteStatement insert_record = database.prepare_statement(
         fmt::format("INSERT INTO records (retention_time, {0}, {1}) "
-                    "VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?) "
+                    "VALUES (?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?,?) "
                     "ON CONFLICT DO UPDATE SET (retention_time, {0}) = "
                     "(?1,?2,?3,?4,?5,?6,?7,?8,?9,?10,?11,?12,?13,?14) "
                     "WHERE excluded.version > version AND excluded.relay = relay",

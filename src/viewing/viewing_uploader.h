@@ -12,7 +12,8 @@
 
 namespace voxcast {
 
-inline constexpr std::size_t viewing_copy_count = 2;
+// Each record goes to this many collectors, so with no more than that, one has them all.
+inline constexpr std::size_t viewing_copy_count = 3;
 
 // Returns the role whose nodes store the records: Archive, or Control in a cluster without one.
 Role get_collector_role(const std::vector<NodeRecord>& nodes);

@@ -69,6 +69,16 @@ TEST(ViewingReportTest, TheAudienceOfALongShowHasABoundedSampleCount) {
   }
 }
 
+TEST(ViewingReportTest, TheNextDaysViewersCountButDoNotStretchTheAudiencePlot) {
+  std::vector records = {make_record(1, "a"), make_record(2, "b", 5s, 60s),
+                         make_record(3, "c", 24h, 25h)};
+  records[1].is_time_shifted = records[2].is_time_shifted = true;
+  const Json summary = summarize_show(show, records);
+  EXPECT_EQ(summary["viewing_count"], 3);
+  EXPECT_EQ(summary["peak_viewer_count"], 2);
+  EXPECT_EQ(summary["audience"].size(), 11U);
+}
+
 TEST(ViewingReportTest, AnyIdWithinAShowSelectsIt) {
   const StoredShow first{{"main", ClusterTime()}, show_time - 2h, show_time - 1h};
   const StoredShow side{{"side", show_time + 5s}, show_time + 6s, show_time + 9s};

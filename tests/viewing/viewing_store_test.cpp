@@ -41,7 +41,7 @@ class ViewingStoreTest : public testing::Test {
 
 TEST_F(ViewingStoreTest, AnotherConnectionReadsEveryField) {
   ViewingRecord record = make_record(1, std::string("a\0'\"é", 6));
-  record.is_crew = true;
+  record.is_crew = record.is_time_shifted = true;
   record.end = ViewingEnd::TicketInUse;
   record.playback = {1, 2, 3, 4, 5, 6, 7, 8, 9};
   ASSERT_TRUE(store.add_records(Records{record, make_record(2, "a")}, unix_time));

@@ -18,7 +18,7 @@ using testing::UnorderedElementsAre;
 class ViewingUploaderTest : public testing::Test, protected HttpClient {
  protected:
   void SetUp() override {
-    for (const char* name : {"archive-1", "archive-2", "archive-3"})
+    for (const char* name : {"archive-1", "archive-2", "archive-3", "archive-4"})
       membership.nodes.push_back({.name = name, .role = Role::Archive});
     membership.nodes.push_back({.name = "control-1", .role = Role::Control});
     for (const NodeRecord* node : rank_nodes(membership, Role::Archive, "relay-1"))
@@ -69,24 +69,25 @@ class ViewingUploaderTest : public testing::Test, protected HttpClient {
   std::optional<ViewingUploader> uploader;
 };
 
-TEST_F(ViewingUploaderTest, AllShardsShareOneRequestToEachOfTwoCollectors) {
+TEST_F(ViewingUploaderTest, AllShardsShareOneRequestToEachOfThreeCollectors) {
   uploader->add_snapshot(now, {1, "b", "B"});
   run_for(100ms);
   add_snapshot("a", "A");
-  EXPECT_THAT(stored, UnorderedElementsAre(Pair(names[0], "BbAa"), Pair(names[1], "BbAa")));
-  EXPECT_EQ(request_count, 2);
+  EXPECT_THAT(stored, UnorderedElementsAre(Pair(names[0], "BbAa"), Pair(names[1], "BbAa"),
+                                           Pair(names[2], "BbAa")));
+  EXPECT_EQ(request_count, 3);
   EXPECT_EQ(uploader->get_pending_size(), 0U);
   EXPECT_EQ(uploader->get_next_timeout(), no_timeout);
   EXPECT_EQ(file, "");
 }
 
-TEST_F(ViewingUploaderTest, ASilentCollectorDelaysOnlyTheSecondCopy) {
+TEST_F(ViewingUploaderTest, ASilentCollectorDelaysOnlyOneCopy) {
   silent_names = {names[0]};
   add_snapshot("a", "A");
-  EXPECT_THAT(stored, ElementsAre(Pair(names[1], "Aa")));
+  EXPECT_THAT(stored, UnorderedElementsAre(Pair(names[1], "Aa"), Pair(names[2], "Aa")));
   add_snapshot("b", "B");
   add_snapshot("c", "");
-  EXPECT_EQ(stored[names[2]], "ABc");
+  EXPECT_EQ(stored[names[3]], "ABc");
   EXPECT_EQ(uploader->get_pending_size(), 0U);
   EXPECT_EQ(file, "");
 }
@@ -99,7 +100,8 @@ TEST_F(ViewingUploaderTest, ARelayThatIsCutOffAndCrashesUploadsFromItsFile) {
   silent_names.clear();
   start_uploader();
   run_for(6s);
-  EXPECT_THAT(stored, UnorderedElementsAre(Pair(names[0], "ABb"), Pair(names[1], "ABb")));
+  EXPECT_THAT(stored, UnorderedElementsAre(Pair(names[0], "ABb"), Pair(names[1], "ABb"),
+                                           Pair(names[2], "ABb")));
   EXPECT_EQ(file, "");
 }
 
@@ -111,7 +113,7 @@ TEST_F(ViewingUploaderTest, TheBacklogIsBoundedAndItsLossCounted) {
   EXPECT_EQ(uploader->get_dropped_size(), 2 * size);
   silent_names.clear();
   run_for(10s);
-  ASSERT_EQ(stored.size(), 2U);
+  ASSERT_EQ(stored.size(), 3U);
   EXPECT_TRUE(stored.begin()->second == std::string(size, 'C') + std::string(size, 'D') + "open");
 }
 

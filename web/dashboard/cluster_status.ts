@@ -11,6 +11,8 @@ export interface ClusterStatus {
   /** Newest first. */
   events: { time_seconds: number; severity: Severity; message: string }[];
   spare_viewer_count: number;
+  /** Null while no stage has frames. */
+  spare_full_rate_viewer_count: number | null;
   stages: StageSummary[];
   nodes: NodeStatus[];
 }

@@ -7,6 +7,7 @@ import {
   patchChildren,
   type Content,
 } from "./elements";
+import { startReports } from "./reports";
 import { describeFailure, fetchPreview, fetchStatus } from "./server_api";
 import { StagePanel } from "./stage_panel";
 
@@ -54,6 +55,7 @@ function renderNodeRow(node: NodeStatus): Content[] {
 
 function showStatus(status: ClusterStatus): void {
   const readyCount = status.nodes.filter((node) => node.is_ready).length;
+  const fullRateCount = status.spare_full_rate_viewer_count;
   lastAlarms = status.alarms;
   showAlarms(status.alarms);
   showEvents(status.events);
@@ -68,6 +70,12 @@ function showStatus(status: ClusterStatus): void {
       `room for ${status.spare_viewer_count.toLocaleString()} more viewers`,
       status.spare_viewer_count > 0 ? "good" : "warning",
     ),
+    fullRateCount === null
+      ? ""
+      : createBadge(
+          `${fullRateCount.toLocaleString()} at full rate`,
+          fullRateCount > 0 ? "good" : "warning",
+        ),
   );
   for (const [name, panel] of stagePanels) {
     if (status.stages.some((stage) => stage.name === name)) continue;
@@ -126,5 +134,6 @@ async function refreshPeriodically(refresh: () => Promise<void>): Promise<never>
   }
 }
 
+startReports();
 void refreshPeriodically(refreshStatus);
 void refreshPeriodically(refreshPreviews);

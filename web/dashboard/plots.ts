@@ -11,18 +11,26 @@ const SERIES: Record<string, keyof StageSample> = {
   "Cluster egress, Mbit/s": "cluster_egress_mbps",
 };
 
+/** Returns a line through points, from minX to minX + width and from zero to their peak. */
+export function renderLine(points: [number, number][], minX: number, width: number): SVGElement {
+  const peak = Math.max(0, ...points.map(([, y]) => y));
+  const line = document.createElementNS(SVG_NAMESPACE, "polyline");
+  line.setAttribute("points", points.map(([x, y]) => `${x},${-y / (peak || 1)}`).join(" "));
+  const image = document.createElementNS(SVG_NAMESPACE, "svg");
+  image.setAttribute("viewBox", `${minX} -1.1 ${width} 1.2`);
+  image.setAttribute("preserveAspectRatio", "none");
+  image.append(line);
+  return image;
+}
+
 function renderPlot(label: string, key: keyof StageSample, samples: StageSample[]): HTMLElement {
   const endTimeS = samples.at(-1)?.time_seconds ?? 0;
   const peak = Math.max(0, ...samples.map((sample) => sample[key]));
-  const points = samples.map(
-    (sample) => `${sample.time_seconds - endTimeS},${-sample[key] / (peak || 1)}`,
+  const image = renderLine(
+    samples.map((sample) => [sample.time_seconds - endTimeS, sample[key]]),
+    -DURATION_S,
+    DURATION_S,
   );
-  const line = document.createElementNS(SVG_NAMESPACE, "polyline");
-  line.setAttribute("points", points.join(" "));
-  const image = document.createElementNS(SVG_NAMESPACE, "svg");
-  image.setAttribute("viewBox", `${-DURATION_S} -1.1 ${DURATION_S} 1.2`);
-  image.setAttribute("preserveAspectRatio", "none");
-  image.append(line);
   const peakText = peak.toLocaleString(undefined, { maximumFractionDigits: 1 });
   return createElement("div", [
     createElement("h3", [`${label} · 10 min · peak ${peakText}`]),

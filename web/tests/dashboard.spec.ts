@@ -41,7 +41,10 @@ test("changes a stage's state only after a confirmation", async ({ page }) => {
     await expect(page.getByText(state, { exact: true })).toBeVisible();
   }
   let requestCount = 0;
-  page.on("request", (request) => (requestCount += Number(request.url().endsWith("/api/stage"))));
+  page.on(
+    "request",
+    (request) => (requestCount += Number(request.url().includes("/stages/state"))),
+  );
   page.once("dialog", (dialog) => dialog.dismiss());
   await page.getByRole("button", { name: "End" }).click();
   page.once("dialog", (dialog) => dialog.accept());
@@ -53,7 +56,7 @@ test("changes a stage's state only after a confirmation", async ({ page }) => {
 
 test("refuses a click that arrives after a later command", async ({ page }) => {
   cluster.runCommand("stage", "hold", STAGE_NAME);
-  await page.route("**/api/stage", async (route) => {
+  await page.route("**/api/v1/stages/state*", async (route) => {
     cluster.runCommand("stage", "hold", STAGE_NAME);
     await route.continue();
   });
@@ -67,7 +70,7 @@ test("refuses a click that arrives after a later command", async ({ page }) => {
 /** Makes the page keep showing its first status. */
 async function freezeStatus(page: Page) {
   let status: unknown;
-  await page.route("**/api/status", async (route) => {
+  await page.route("**/api/v1/status", async (route) => {
     status ??= await (await route.fetch()).json();
     await route.fulfill({ json: status });
   });
@@ -79,7 +82,7 @@ for (const [label, state] of Object.entries({ Hold: "hold", End: "ended" })) {
     await page.goto(cluster.getUrl("Dashboard").href);
     await expect(page.getByText("rehearsal", { exact: true })).toBeVisible();
     await freezeStatus(page);
-    await page.waitForResponse("**/api/status");
+    await page.waitForResponse("**/api/v1/status");
     page.on("dialog", (dialog) => dialog.accept());
     await page.getByRole("button", { name: "Go live" }).click();
     await expect.poll(() => cluster.runCommand("stage", "list")).toMatch(/^live/);
@@ -94,11 +97,11 @@ for (const [label, state] of Object.entries({ Hold: "hold", End: "ended" })) {
 test("refuses a repeated End that arrives during the next show", async ({ page }) => {
   cluster.runCommand("stage", "live", STAGE_NAME);
   const routes: Route[] = [];
-  await page.route("**/api/stage", (route) => routes.push(route));
+  await page.route("**/api/v1/stages/state*", (route) => routes.push(route));
   await page.goto(cluster.getUrl("Dashboard").href);
   await expect(page.getByText("live", { exact: true })).toBeVisible();
   await freezeStatus(page);
-  await page.waitForResponse("**/api/status");
+  await page.waitForResponse("**/api/v1/status");
   page.on("dialog", (dialog) => dialog.accept());
   for (const name of ["End", "End"]) await page.getByRole("button", { name }).click();
   await expect.poll(() => routes.length).toBe(2);
@@ -112,7 +115,7 @@ test("refuses a repeated End that arrives during the next show", async ({ page }
 test("keeps a click's failure although an earlier click then succeeds", async ({ page }) => {
   cluster.runCommand("stage", "live", STAGE_NAME);
   const routes: Route[] = [];
-  await page.route("**/api/stage", (route) => routes.push(route));
+  await page.route("**/api/v1/stages/state*", (route) => routes.push(route));
   await page.goto(cluster.getUrl("Dashboard").href);
   page.on("dialog", (dialog) => dialog.accept());
   for (const name of ["Hold", "End"]) await page.getByRole("button", { name }).click();
@@ -128,7 +131,9 @@ test("keeps a click's failure although an earlier click then succeeds", async ({
 
 test("removes a failed click's message once every node applies the state", async ({ page }) => {
   cluster.runCommand("stage", "live", STAGE_NAME);
-  await page.route("**/api/stage", (route) => route.fulfill({ status: 503, body: "no quorum" }));
+  await page.route("**/api/v1/stages/state*", (route) =>
+    route.fulfill({ status: 503, body: "no quorum" }),
+  );
   await page.goto(cluster.getUrl("Dashboard").href);
   page.once("dialog", (dialog) => dialog.accept());
   await page.getByRole("button", { name: "Hold" }).click();
@@ -156,7 +161,7 @@ test("removes the cause of a failed click once the server answers again", async 
 test("keeps every stage's buttons on screen, and alarms do not move them", async ({ page }) => {
   const alarms: ClusterStatus["alarms"] = [];
   await page.setViewportSize({ width: 1366, height: 768 });
-  await page.route("**/api/status", async (route) => {
+  await page.route("**/api/v1/status", async (route) => {
     const status = (await (await route.fetch()).json()) as ClusterStatus;
     status.stages.push(...status.stages.map((stage) => ({ ...stage, name: "second" })));
     await route.fulfill({ json: { ...status, alarms } });
@@ -176,17 +181,17 @@ test("shows a change as pending until the status has it, and no fault of an ende
   page,
 }) => {
   let status: ClusterStatus | undefined;
-  await page.route("**/api/status", async (route) => {
+  await page.route("**/api/v1/status", async (route) => {
     status ??= (await (await route.fetch()).json()) as ClusterStatus;
     await route.fulfill({ json: status });
   });
-  await page.route("**/api/stage", (route) => route.fulfill({ body: "" }));
+  await page.route("**/api/v1/stages/state*", (route) => route.fulfill({ body: "" }));
   await page.goto(cluster.getUrl("Dashboard").href);
   page.once("dialog", (dialog) => dialog.accept());
-  const response = page.waitForResponse("**/api/stage");
+  const response = page.waitForResponse("**/api/v1/stages/state*");
   await page.getByRole("button", { name: "End" }).click();
   await response;
-  await page.waitForResponse("**/api/status");
+  await page.waitForResponse("**/api/v1/status");
   await expect.soft(page.locator("output")).toContainText("Waiting", { timeout: 1000 });
   for (const stage of status?.stages ?? []) {
     Object.assign(stage, { state: "ended", is_streaming: false });
@@ -199,7 +204,7 @@ test("shows a change as pending until the status has it, and no fault of an ende
 
 test("shows the archive's gap, and keeps its alarms without the server", async ({ page }) => {
   let isServerDown = false;
-  await page.route("**/api/status", async (route) => {
+  await page.route("**/api/v1/status", async (route) => {
     if (isServerDown) return route.abort();
     const status = (await (await route.fetch()).json()) as ClusterStatus;
     status.alarms.push({ severity: "warning", message: "Down: relay-9", advice: "" });
@@ -216,12 +221,39 @@ test("refuses a change with the read-only token", async ({ page }) => {
   const token = cluster.runCommand("dashboard", "--print-read-token");
   await page.goto(`${cluster.getUrl("Dashboard").origin}/#token=${token}`);
   await expect(page.getByRole("button", { disabled: true })).toHaveCount(3);
-  const response = await page.request.post(`${cluster.getUrl("Dashboard").origin}/api/stage`, {
-    headers: { Authorization: `Bearer ${token}` },
-    data: { name: STAGE_NAME, state: "ended" },
-  });
+  const response = await page.request.put(
+    `${cluster.getUrl("Dashboard").origin}/api/v1/stages/state`,
+    {
+      params: { stage: STAGE_NAME },
+      headers: { Authorization: `Bearer ${token}` },
+      data: { state: "ended" },
+    },
+  );
   expect(await response.text()).toContain("read-only");
   expect(cluster.runCommand("stage", "list")).not.toMatch(/^ended/);
+});
+
+test("shows a ticket's history and a show's report, with their text as text", async ({ page }) => {
+  const ticketId = "=1+1 <img src=x> &id=+";
+  cluster.runCommand("stage", "live", STAGE_NAME);
+  const ticket = cluster.runCommand("ticket", "--stage", STAGE_NAME, "--id", ticketId);
+  cluster.runCommand("watch", "--duration", "3", "--ticket", ticket);
+  await expect.poll(() => cluster.runCommand("report", "ticket", ticketId)).toContain("left");
+  await page.goto(cluster.getUrl("Dashboard").href);
+  await page.getByText("Reports").click();
+  await page.getByLabel("Ticket id").fill(ticketId);
+  await page.getByRole("button", { name: "Show history" }).click();
+  const report = page.locator("#report");
+  await expect(report).toContainText(`Ticket “${ticketId}” · 1 viewings`);
+  await expect(report.getByRole("row").last()).toContainText(/relay-\d.* s.*%.* ms.*left/);
+
+  await expect(page.locator("#show option").first()).toContainText(STAGE_NAME);
+  await page.getByRole("button", { name: "Show report" }).click();
+  await expect(report).toContainText(/1 tickets.*peak 1/);
+  await expect(page.locator("img")).toHaveCount(0);
+  const download = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download CSV" }).click();
+  expect(readFileSync(await (await download).path(), "utf8")).toContain(`\r\n"'${ticketId}",`);
 });
 
 test("reports the same alarms on the page, in `status` and as metrics", async ({ page }) => {
@@ -282,13 +314,15 @@ test("shows nothing without the access token", async ({ page }) => {
   await page.goto(`${origin}/#token=${"0".repeat(32)}`);
   await expect(page.getByRole("status")).toContainText("access token is missing or wrong");
   await expect(page.getByRole("status")).toContainText("link that `voxcast dashboard`");
-  const preview = await page.request.post(`${origin}/api/preview`, { data: STAGE_NAME });
-  expect(preview.status()).toBe(403);
+  const preview = await page.request.get(`${origin}/api/v1/stages/preview`, {
+    params: { stage: STAGE_NAME },
+  });
+  expect(preview.status()).toBe(401);
 });
 
 test("draws a tree of 200 relays in under 100 ms of CPU time", async ({ page }) => {
   let updateCount = 0;
-  await page.route("**/api/status", async (route) => {
+  await page.route("**/api/v1/status", async (route) => {
     const status = (await (await route.fetch()).json()) as ClusterStatus;
     const [relay] = status.nodes.filter((node) => node.role === "relay");
     for (let index = 0; relay && index < 200; ++index) {

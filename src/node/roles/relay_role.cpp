@@ -105,6 +105,7 @@ Status run_relay_role(RoleHost& host) {
         const RelayStatus status = node.get_status();
         nlohmann::json description = describe_relay(status);
         viewings.add_status(description);
+        description["egress_limit_mbps"] = process.get_node().relay.egress_mbps;
         if (!status.has_started || (!host.is_membership_confirmed() && now < membership_deadline))
           description["is_ready"] = false;
         return description;

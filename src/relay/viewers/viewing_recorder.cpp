@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/log/stage_log.h"
 #include "protocol/message_codec.h"
 
 namespace voxcast {
@@ -51,13 +52,13 @@ ViewingRecorder::ViewingRecorder(const ShardConfiguration& configuration,
       handle_snapshot_(std::move(handle_snapshot)) {}
 
 void ViewingRecorder::update_viewing(TimePoint now, const ViewerSession& session) {
-  if (handle_snapshot_ && session.sender)
+  if (handle_snapshot_ && session.is_active())
     update_records(now, session, viewers_[session.connection]);
 }
 
 void ViewingRecorder::end_viewing(TimePoint now, const ViewerSession& session, ViewingEnd end) {
   const auto entry = viewers_.find(session.connection);
-  if (entry == viewers_.end() || !session.sender) return;
+  if (entry == viewers_.end() || !session.is_active()) return;
   Viewer& viewer = entry->second;
   sample_session(now, session, viewer);
   viewer.counted_size = 0;
@@ -113,7 +114,7 @@ void ViewingRecorder::take_due_snapshot(TimePoint now) {
   for (auto entry = viewers_.begin(); entry != viewers_.end();) {
     Viewer& viewer = entry->second;
     const auto session = sessions_.find(entry->first);
-    if (session != sessions_.end() && session->second.sender)
+    if (session != sessions_.end() && session->second.is_active())
       update_records(now, session->second, viewer);
     for (ViewingRecord& record : viewer.records) {
       record.version = snapshot_count_;
@@ -133,8 +134,10 @@ void ViewingRecorder::take_due_snapshot(TimePoint now) {
 
 void ViewingRecorder::sample_session(TimePoint now, const ViewerSession& session,
                                      Viewer& viewer) const {
-  const std::uint64_t sent_size = session.sender->get_status().sent_size;
-  const std::uint64_t added_size = sent_size - std::exchange(viewer.counted_size, sent_size);
+  const std::uint64_t sent_size = session.sender ? session.sender->get_status().sent_size : 0;
+  const std::uint64_t part_size = session.parts.sent_size;
+  const std::uint64_t added_size = sent_size - std::exchange(viewer.counted_size, sent_size) +
+                                   part_size - std::exchange(viewer.counted_part_size, part_size);
   ViewingRecord* record = viewer.find_open_record();
   if (record == nullptr) return;
   record->sent_size += added_size;
@@ -145,16 +148,18 @@ void ViewingRecorder::sample_session(TimePoint now, const ViewerSession& session
 void ViewingRecorder::update_records(TimePoint now, const ViewerSession& session, Viewer& viewer) {
   sample_session(now, session, viewer);
   const auto stage = std::ranges::find(configuration_.stages, session.stage_id, &ShardStage::id);
-  const bool has_show =
-      stage != configuration_.stages.end() && stage->state.state != StageState::Ended;
+  const bool has_show = stage != configuration_.stages.end() &&
+                        (stage->state.state != StageState::Ended || session.is_time_shifted);
   const auto is_current = [&](const ViewingRecord& record) {
     return has_show && record.show.stage == stage->name &&
-           record.show.boundary_time == stage->state.show.end_time;
+           record.show.boundary_time == get_boundary_time(*stage) &&
+           record.is_time_shifted == session.is_time_shifted;
   };
   if (ViewingRecord* record = viewer.find_open_record()) {
     if (is_current(*record)) return;
     const bool has_switched =
-        stage != configuration_.stages.end() && record->show.stage != stage->name;
+        stage != configuration_.stages.end() &&
+        (record->show.stage != stage->name || record->is_time_shifted != session.is_time_shifted);
     record->end = has_switched ? ViewingEnd::Moved : ViewingEnd::ShowEnded;
   }
   if (!has_show) return;
@@ -167,16 +172,29 @@ void ViewingRecorder::update_records(TimePoint now, const ViewerSession& session
   viewer.records.push_back(make_record(now, session, *stage));
 }
 
+ClusterTime ViewingRecorder::get_boundary_time(const ShardStage& stage) {
+  if (stage.state.state != StageState::Ended) return stage.state.show.end_time;
+  const auto [entry, is_new] = ended_boundary_times_.try_emplace(stage.state.log.digest);
+  if (is_new) {
+    std::vector<StageEntry> entries = get_stage_log(stage.state.log).get_entries();
+    while (!entries.empty() && entries.back().command.state == StageState::Ended)
+      entries.pop_back();
+    entry->second = StageLog(std::move(entries)).compute_show_boundary().end_time;
+  }
+  return entry->second;
+}
+
 ViewingRecord ViewingRecorder::make_record(TimePoint now, const ViewerSession& session,
                                            const ShardStage& stage) {
   const ResumeGrant& grant = *session.access.grant;
   const ClusterTime cluster_now = configuration_.clock->get_cluster_time(now);
   return {.source_id = source_id_,
           .sequence_number = ++record_count_,
-          .show = {stage.name, stage.state.show.end_time},
+          .show = {stage.name, get_boundary_time(stage)},
           .ticket_id = grant.ticket.id,
           .viewer_id = grant.viewer_id,
           .is_crew = grant.ticket.is_crew,
+          .is_time_shifted = session.is_time_shifted,
           .start_time = cluster_now,
           .end_time = cluster_now};
 }

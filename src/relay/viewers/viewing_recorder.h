@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -20,9 +21,9 @@ class ViewingRecorder {
                   std::size_t shard_index, std::uint64_t source_id,
                   SnapshotCallback handle_snapshot);
 
-  // Call after the session's stream has started, or has changed its stage or show.
+  // Call after the session has become active, or has changed its stage or show.
   void update_viewing(TimePoint now, const ViewerSession& session);
-  // Call before the session's sender is destroyed.
+  // Call before the session loses its sender or its seat.
   void end_viewing(TimePoint now, const ViewerSession& session, ViewingEnd end);
   // Call once a standby session has its denial, which its viewer may act on before the others'.
   void add_standby_denial(TimePoint now, const ViewerSession& session, const ShardStage& stage);
@@ -37,6 +38,7 @@ class ViewingRecorder {
     // resumed, so that a viewer that keeps switching cannot multiply them.
     std::vector<ViewingRecord> records;
     std::uint64_t counted_size = 0;  // Of the sender's sent_size.
+    std::uint64_t counted_part_size = 0;
     PlaybackSummary counted_summary;
     std::uint64_t watched_second_count = 0;  // Of all epochs.
 
@@ -46,6 +48,7 @@ class ViewingRecorder {
   };
 
   void sample_session(TimePoint now, const ViewerSession& session, Viewer& viewer) const;
+  ClusterTime get_boundary_time(const ShardStage& stage);
   ViewingRecord make_record(TimePoint now, const ViewerSession& session, const ShardStage& stage);
   void update_records(TimePoint now, const ViewerSession& session, Viewer& viewer);
 
@@ -55,6 +58,8 @@ class ViewingRecorder {
   std::uint64_t source_id_;
   SnapshotCallback handle_snapshot_;
   boost::unordered_flat_map<ConnectionId, Viewer> viewers_;
+  // By the digest of an ended stage's log: the boundary_time of its last show.
+  std::map<std::uint64_t, ClusterTime> ended_boundary_times_;
   std::uint64_t record_count_ = 0;
   std::uint64_t snapshot_count_ = 0;
   TimePoint snapshot_time_ = TimePoint::min();
