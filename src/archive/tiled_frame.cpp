@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "codec/frame_decoder.h"
+#include "delivery/sender/tile_offer.h"
 
 namespace voxcast {
 namespace {
@@ -38,23 +39,6 @@ bool expects_tiles(const ArchivedFrame& layers) {
   return version && *version >= 3;
 }
 
-// Removes the box of tile from boxes, which are disjoint.
-void subtract_box(std::vector<Tile>& boxes, const Tile& tile) {
-  for (Tile box : std::exchange(boxes, {})) {
-    for (const int axis : {0, 1}) {
-      if (box.min[0] >= box.end[0] || box.min[1] >= box.end[1]) break;
-      if (tile.min[axis] > box.min[axis]) {
-        boxes.push_back(box);
-        box.min[axis] = boxes.back().end[axis] = std::min(tile.min[axis], box.end[axis]);
-      }
-      if (tile.end[axis] < box.end[axis]) {
-        boxes.push_back(box);
-        box.end[axis] = boxes.back().min[axis] = std::max(tile.end[axis], box.min[axis]);
-      }
-    }
-  }
-}
-
 // Returns the least count such that the tiles that lack at most that many layers cover the stage.
 std::optional<int> count_missing_layers(const std::vector<ArchivedFrame>& tiles) {
   std::multimap<int, Tile> boxes;
@@ -62,10 +46,10 @@ std::optional<int> count_missing_layers(const std::vector<ArchivedFrame>& tiles)
     const Result<std::optional<Tile>> box = read_tile(get_header_payload(tile));
     if (box && *box) boxes.emplace(tile[0]->full_layer_count - std::ssize(tile), **box);
   }
-  std::vector<Tile> uncovered_boxes(1);
+  std::vector<Tile> sufficient_boxes;
   for (const auto& [missing_count, box] : boxes) {
-    subtract_box(uncovered_boxes, box);
-    if (uncovered_boxes.empty()) return std::max(missing_count, 0);
+    sufficient_boxes.push_back(box);
+    if (is_box_covered(Tile(), sufficient_boxes)) return std::max(missing_count, 0);
   }
   return std::nullopt;
 }
