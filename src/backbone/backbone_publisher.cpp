@@ -175,24 +175,31 @@ int BackbonePublisher::count_requested_layers(const StageName& name) const {
   return layer_count;
 }
 
-int BackbonePublisher::count_requested_tile_layers(const StageName& name, TileId tile_id) const {
-  int layer_count = 0;
+TileLayerLimits BackbonePublisher::get_tile_demand(const StageName& name) const {
+  TileLayerLimits limits;
   for (const Subscription* subscription : stages_.at(name).subscriptions) {
-    if (!subscription->request.is_tile_only)
-      layer_count = std::max(layer_count, subscription->get_tile_layer_count(tile_id));
+    if (subscription->request.is_tile_only()) continue;
+    // An active parent also holds the tiles that the other parent sends, in case that one fails.
+    const bool is_active = subscription->get_level() == SubscriptionLevel::AllLayers;
+    for (TileId tile_id = 0; tile_id < max_tile_count; ++tile_id) {
+      limits[tile_id] = std::max<int>(
+          limits[tile_id], is_active ? subscription->get_offered_tile_layer_count(tile_id)
+                                     : subscription->get_tile_layer_count(tile_id));
+    }
   }
-  return layer_count;
+  return limits;
 }
 
 bool BackbonePublisher::has_demand() const {
   return std::ranges::any_of(subscriptions_, [](const auto& entry) {
-    return entry.second.get_tile_level() != SubscriptionLevel::None;
+    return entry.second.get_level() != SubscriptionLevel::None ||
+           entry.second.request.is_tile_only();
   });
 }
 
 bool BackbonePublisher::has_tile_subscriber(const StageName& name) const {
   return std::ranges::any_of(stages_.at(name).subscriptions, [](const Subscription* entry) {
-    return entry->request.is_tile_only && entry->get_tile_level() == SubscriptionLevel::AllLayers;
+    return entry->request.is_tile_only();
   });
 }
 
@@ -245,7 +252,7 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   const bool was_served = subscription.get_level() != SubscriptionLevel::None;
   subscription.request = request;
   subscription.request_time = now;
-  if (subscription.peer.role == Role::Relay && !request.is_tile_only) {
+  if (subscription.peer.role == Role::Relay) {
     send_control_message(transport_, subscription.connection,
                          CaptureClockResponse{.request_sequence_number = request.sequence_number,
                                               .request_receive_time = now,
@@ -257,7 +264,7 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
     send_control_message(transport_, subscription.connection, stage.missing_rigs);
   const bool is_admitted = admit_fallback(now, stage, subscription, was_served);
   subscription.status.is_accepted =
-      request.level == SubscriptionLevel::None || request.is_tile_only ||
+      request.level == SubscriptionLevel::None ||
       (is_admitted && listener_.accept_subscription(subscription.peer, request));
   update_subscription(stage, subscription);
   send_tile_encoders(stage, subscription);
@@ -325,8 +332,8 @@ void BackbonePublisher::update_sender(const Stage& stage, Subscription& subscrip
   const FrameStore* store = tile_id == 0 ? &stage.store : stage.store.find_tile_store(tile_id);
   if (store == nullptr) return;
   BackboneSender* sender = subscription.find_sender(tile_id);
-  if ((tile_id == 0 ? subscription.get_level() : subscription.get_tile_level()) ==
-      SubscriptionLevel::None) {
+  if (tile_id == 0 ? subscription.get_level() == SubscriptionLevel::None
+                   : subscription.get_offered_tile_layer_count(tile_id) == 0) {
     if (sender != nullptr) sender->set_earliest_capture_time(ClusterTime::max());
     return;
   }

@@ -78,11 +78,11 @@ class BackbonePublisher : public StateMachine {
   SubscriptionLevel get_demand(const StageName& name) const;
   // The most layers that any of them takes.
   int count_requested_layers(const StageName& name) const;
-  // The same for one tile.
-  int count_requested_tile_layers(const StageName& name, TileId tile_id) const;
+  // The same for each tile.
+  TileLayerLimits get_tile_demand(const StageName& name) const;
   bool has_demand() const;
   // Of the methods that describe subscribers, only has_demand() and these two count the requests
-  // with is_tile_only.
+  // for tiles alone.
   bool has_tile_subscriber(const StageName& name) const;
   // Returns when a subscriber last sent feedback on a tile, or TimePoint::min().
   TimePoint get_tile_feedback_time(const StageName& name) const;
@@ -115,24 +115,20 @@ class BackbonePublisher : public StateMachine {
       return match == senders.end() ? nullptr : match->second.get();
     }
     SubscriptionLevel get_level() const {
-      return request.is_tile_only ? SubscriptionLevel::None : get_tile_level();
-    }
-    SubscriptionLevel get_tile_level() const {
       if (!status.is_accepted || request.is_probe) return SubscriptionLevel::None;
       return is_base_only ? std::min(request.level, SubscriptionLevel::Base) : request.level;
     }
     int get_layer_count() const {
       return std::clamp<int>(request.layer_limit, 1, get_layer_limit(get_level()));
     }
-    // Layer 0 of a tile is useless without layer 1.
+    // Those that it may fetch, if they are not sent.
     int get_offered_tile_layer_count(TileId tile_id) const {
-      const int layer_limit = std::min(request.get_tile_layer_limit(tile_id), max_layer_count);
-      return layer_limit > 1 && !is_base_only ? layer_limit : 0;
+      const int layer_limit = std::min<int>(request.tile_layer_limits[tile_id], max_layer_count);
+      const bool is_served = request.is_tile_only() || get_level() != SubscriptionLevel::None;
+      return is_served && layer_limit > 1 && !is_base_only ? layer_limit : 0;
     }
     int get_tile_layer_count(TileId tile_id) const {
-      return get_tile_level() == SubscriptionLevel::AllLayers
-                 ? get_offered_tile_layer_count(tile_id)
-                 : 0;
+      return (request.sent_tiles >> tile_id & 1) != 0 ? get_offered_tile_layer_count(tile_id) : 0;
     }
   };
   struct Stage {

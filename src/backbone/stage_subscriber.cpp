@@ -27,6 +27,10 @@ constexpr Duration stall_recovery_delay = 3ms;
 constexpr Duration max_encoder_lag = 100ms;
 // A parent that has announced a frame within this time is expected to announce the next ones.
 constexpr Duration notice_lifetime = 300ms;
+// A parent that failed while it sent half of the tiles gets them back no sooner.
+constexpr Duration tile_sharing_backoff = 10s;
+constexpr Duration max_tile_silence = 2s;
+constexpr TileMask even_tiles = 0x5555'5555'5555'5555;
 
 // Exchanges the delivering encoders in links, so that one that lacks fewer rigs is preferred.
 std::vector<UpstreamLink*> rank_encoders_by_rigs(TimePoint now, std::vector<UpstreamLink*> links) {
@@ -51,7 +55,9 @@ StageSubscriber::StageSubscriber(Transport& transport, const Timebase& timebase,
     : transport_(transport),
       timebase_(timebase),
       node_name_(std::move(node_name)),
-      request_{.stage = std::move(stage), .level = SubscriptionLevel::AllLayers},
+      request_{.stage = std::move(stage),
+               .level = SubscriptionLevel::AllLayers,
+               .tile_layer_limits = TileLayerLimits(max_layer_count)},
       callbacks_(std::move(callbacks)) {}
 
 StageSubscriber::~StageSubscriber() = default;
@@ -86,9 +92,8 @@ void StageSubscriber::set_layer_limit(TimePoint now, int layer_limit) {
   if (std::exchange(request_.layer_limit, layer_limit) != layer_limit) next_update_time_ = now;
 }
 
-void StageSubscriber::set_tile_layer_limits(TimePoint now, std::vector<std::uint8_t> layer_limits) {
-  if (layer_limits != request_.tile_layer_limits) next_update_time_ = now;
-  request_.tile_layer_limits = std::move(layer_limits);
+void StageSubscriber::set_tile_layer_limits(TimePoint now, const TileLayerLimits& limits) {
+  if (std::exchange(request_.tile_layer_limits, limits) != limits) next_update_time_ = now;
 }
 
 void StageSubscriber::set_cpu_starved(TimePoint now, bool is_cpu_starved) {
@@ -132,6 +137,7 @@ bool StageSubscriber::handle_message(TimePoint now, ConnectionId connection, Byt
     if (notice->tile_id == 0) link->record_notice(now);
     fetcher_.handle_notice(now, connection, link->get_min_round_trip_time(), *notice);
   } else if (const auto response = parse_message<CaptureClockResponse>(message)) {
+    if (tile_links_.find_link(connection) != nullptr) return true;
     const auto utc_offset = timebase_.get_time_service().find_utc_offset(now);
     if (!link->get_capture_clock().add_response(now, *response, utc_offset))
       encoder_offsets_.clear_bounds();
@@ -242,6 +248,7 @@ void StageSubscriber::handle_tile_media(TimePoint now, const ReceivedMedia& medi
     if (is_cpu_starved_ || received.tile_id == 0 ||
         !accept_capture_time(now, received.frame_id.capture_time))
       continue;
+    tile_time_ = now;
     const SharedLayer layer = make_shared_layer(received);
     if (layer && tile_merger_.add_layer(layer->frame_id, layer->layer_index))
       callbacks_.handle_layer(now, layer);
@@ -404,6 +411,17 @@ void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count
   // With only the base layer left to shed, the second path is half of the node's input.
   const bool sheds_second_path = is_cpu_starved_ && active_link != nullptr &&
                                  active_link->get_health() == LinkHealth::Delivering;
+  const bool uses_tiles = get_usable_level() != SubscriptionLevel::None &&
+                          request_.tile_layer_limits.has_any_tile() && active_link != nullptr;
+  const UpstreamLink* partner = uses_tiles ? choose_tile_partner(now) : nullptr;
+  // All children of two parents divide the tiles alike, so that a parent needs only its half.
+  const auto get_sent_tiles = [&](const UpstreamLink* link) -> TileMask {
+    if (!uses_tiles || link->is_encoder()) return 0;
+    if (partner == nullptr || (link != active_link && link != partner))
+      return link == active_link || link == selector_.get_trial_link() ? all_tiles : 0;
+    const UpstreamLink* other = link == partner ? active_link : partner;
+    return link->get_candidate().name < other->get_candidate().name ? even_tiles : ~even_tiles;
+  };
   EncoderStartPolicy start_policy(now, links_);
   for (std::size_t index = 0; index < links_.size(); ++index) {
     const std::unique_ptr<UpstreamLink>& link = links_[index];
@@ -417,14 +435,31 @@ void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count
           std::min(request.level, is_unused ? SubscriptionLevel::None : SubscriptionLevel::Base);
     }
     request.is_probe = request.level != SubscriptionLevel::None && start_policy.should_probe(*link);
+    if (request.level != SubscriptionLevel::None) request.sent_tiles = get_sent_tiles(link.get());
     link->maintain_subscription(now, std::move(request));
   }
   // The idle links of a node that needs no tiles from the encoders spare it the handshakes later.
   SubscribeRequest tile_request = request_;
-  if (get_usable_level() != SubscriptionLevel::AllLayers || active_link == nullptr ||
-      !active_link->is_encoder())
-    tile_request.level = SubscriptionLevel::None;
+  if (uses_tiles && active_link->is_encoder()) tile_request.sent_tiles = all_tiles;
   tile_links_.update_links(now, std::move(tile_request));
+}
+
+// Returns the parent that sends half of the tiles in place of the active one, or null. That halves
+// the time in which a parent sends a frame to all its children. Requires an active link.
+const UpstreamLink* StageSubscriber::choose_tile_partner(TimePoint now) {
+  const UpstreamLink& active_link = *selector_.get_active_link();
+  const auto is_partner = [&](const std::unique_ptr<UpstreamLink>& link) {
+    return link.get() != &active_link && !link->is_encoder() && !active_link.is_encoder() &&
+           link->get_health() == LinkHealth::Delivering && !link->is_overloaded() &&
+           ranker_.are_equally_fast(now, link->get_candidate().name,
+                                    active_link.get_candidate().name);
+  };
+  const auto match = std::ranges::find_if(links_, is_partner);
+  const bool may_share = match != links_.end() && now >= sharing_start_time_ &&
+                         tile_time_ > now - max_tile_silence && !is_cpu_starved_;
+  if (std::exchange(shares_tiles_, may_share) && !may_share)
+    sharing_start_time_ = now + tile_sharing_backoff;
+  return may_share ? match->get() : nullptr;
 }
 
 bool StageSubscriber::has_delivering_link(TimePoint now) const {

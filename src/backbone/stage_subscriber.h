@@ -41,8 +41,8 @@ class StageSubscriber : public StateMachine {
   // The initial level is AllLayers.
   void set_level(TimePoint now, SubscriptionLevel level);
   void set_layer_limit(TimePoint now, int layer_limit);
-  // As SubscribeRequest::tile_layer_limits.
-  void set_tile_layer_limits(TimePoint now, std::vector<std::uint8_t> layer_limits);
+  // These apply at every level but None. Initially there are no limits.
+  void set_tile_layer_limits(TimePoint now, const TileLayerLimits& limits);
   // A node with CPU for no more than the base layer drops its second path, and waits longer.
   void set_cpu_starved(TimePoint now, bool is_cpu_starved);
 
@@ -77,6 +77,7 @@ class StageSubscriber : public StateMachine {
   std::vector<UpstreamLink*> search_links(TimePoint now);
   UpstreamLink& find_or_add_link(TimePoint now, const UpstreamCandidate& candidate);
   void send_requests(TimePoint now, std::size_t needed_link_count);
+  const UpstreamLink* choose_tile_partner(TimePoint now);
   bool has_delivering_link(TimePoint now) const;
   SourceState compute_source_state(TimePoint now) const;
 
@@ -94,6 +95,9 @@ class StageSubscriber : public StateMachine {
   MediaCallbacks callbacks_;
   MediaMerger merger_{callbacks_};
   TileMerger tile_merger_;
+  TimePoint tile_time_ = TimePoint::min();  // When the last tile arrived.
+  bool shares_tiles_ = false;               // Between two parents.
+  TimePoint sharing_start_time_ = TimePoint::min();
   FrameFetcher fetcher_{transport_, std::bind_front(&StageSubscriber::count_prefix_layers, this)};
   ParentRanker ranker_;
   PathSelector selector_;

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <algorithm>
 #include <utility>
 #include <vector>
 
 #include "core/identity.h"
 #include "protocol/message_codec.h"
 #include "protocol/offset_range.h"
+#include "protocol/tile_layer_limits.h"
 
 // Control messages between nodes. A node ignores them from a viewer.
 namespace voxcast {
@@ -108,20 +108,17 @@ struct SubscribeRequest {
   std::uint8_t layer_limit = UINT8_MAX;  // Lower while the subscriber cannot use every layer.
   // To an encoder: send nothing and do not start the stage, but report the RigContact.
   bool is_probe = false;
-  // To an encoder of a TileEncoderList: send only tiles, and do not start the stage's base stream.
-  bool is_tile_only = false;
-  // By tile id. Replaces layer_limit for the tiles that it lists, if that is not lower.
-  std::vector<std::uint8_t> tile_layer_limits = {};
+  // The tiles to send, whatever the level. A tile encoder gets SubscriptionLevel::None, which does
+  // not start the base stream. At other levels, a relay announces the other tiles.
+  std::uint64_t sent_tiles = 0;  // Bit N stands for tile id N.
+  TileLayerLimits tile_layer_limits{};
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.stage, self.level, self.stage_state,
                     self.is_only_source, self.fallback_priority, self.region, self.layer_limit,
-                    self.is_probe, self.is_tile_only, self.tile_layer_limits);
+                    self.is_probe, self.sent_tiles, self.tile_layer_limits);
   }
 
-  int get_tile_layer_limit(std::size_t tile_id) const {
-    return tile_id < tile_layer_limits.size() ? std::min(tile_layer_limits[tile_id], layer_limit)
-                                              : layer_limit;
-  }
+  bool is_tile_only() const { return level == SubscriptionLevel::None && sent_tiles != 0; }
 };
 
 // While a stage has tiles, a base encoder adds this to its answer to each SubscribeRequest, and

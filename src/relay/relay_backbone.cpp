@@ -255,11 +255,15 @@ void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& st
     demand = std::max(demand, SubscriptionLevel::Base);
   if (audience.viewer_count > 0) demand = SubscriptionLevel::AllLayers;
   const int requested_layer_count = publisher_.count_requested_layers(name);
+  TileLayerLimits tile_limits = publisher_.get_tile_demand(name);
+  const bool forwards_detail = requested_layer_count > 1 || tile_limits.has_any_tile();
+  const int cpu_limit =
+      forwards_detail || reports_.size() > 1 ? forwarded_layer_limit_ : cpu_layer_limit_;
   update_layer_limit(now, stage,
                      demand == SubscriptionLevel::AllLayers
                          ? std::max(audience.usable_layer_count, requested_layer_count)
                          : max_layer_count,
-                     requested_layer_count > 1);
+                     cpu_limit);
 
   if (demand < stage.level && now < stage.downgrade_time) {
     stage.downgrade_time = std::min(stage.downgrade_time, now + downgrade_delay);
@@ -269,17 +273,19 @@ void RelayBackbone::update_level(TimePoint now, const StageName& name, Stage& st
   stage.level = demand;
   stage.downgrade_time = no_timeout;
   stage.subscriber->set_level(now, demand);
+  const int viewer_layer_count = audience.viewer_count > 0 ? stage.needed_layer_count : 0;
+  for (std::uint8_t& limit : tile_limits)
+    limit = std::min(std::max<int>(limit, viewer_layer_count), cpu_limit);
+  stage.subscriber->set_tile_layer_limits(now, tile_limits);
 }
 
 void RelayBackbone::update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count,
-                                       bool forwards_detail) const {
+                                       int cpu_layer_limit) const {
   if (usable_layer_count >= stage.needed_layer_count || now >= stage.layer_decrease_time) {
     stage.needed_layer_count = std::max(usable_layer_count, stage.needed_layer_count - 1);
     stage.layer_decrease_time = now + layer_decrease_interval;
   }
-  const int cpu_limit =
-      forwards_detail || reports_.size() > 1 ? forwarded_layer_limit_ : cpu_layer_limit_;
-  stage.subscriber->set_layer_limit(now, std::min(stage.needed_layer_count, cpu_limit));
+  stage.subscriber->set_layer_limit(now, std::min(stage.needed_layer_count, cpu_layer_limit));
   stage.subscriber->set_cpu_starved(now, cpu_layer_limit_ == 1);
 }
 

@@ -67,7 +67,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
   void record_layer_timing(TimePoint now, const StageName& name, const EncodedLayer& layer);
   void update_level(TimePoint now, const StageName& name, Stage& stage);
   void update_layer_limit(TimePoint now, Stage& stage, int usable_layer_count,
-                          bool forwards_detail) const;
+                          int cpu_layer_limit) const;
   void propagate_state(TimePoint now);
   void update_admission(TimePoint now);
   AudienceStatus sum_audience(StageId stage_id) const;

@@ -1,4 +1,4 @@
-#include <bit>
+#include <set>
 
 #include "backbone/subscriber/upstream_link.h"
 #include "delivery/wire/frame_messages.h"
@@ -114,7 +114,10 @@ class LayerTap : public ConnectionHandler {
     return std::min(update_time_, link_.get_next_timeout());
   }
 
-  SubscribeRequest request{.stage = "main", .level = SubscriptionLevel::AllLayers};
+  SubscribeRequest request{.stage = "main",
+                           .level = SubscriptionLevel::AllLayers,
+                           .sent_tiles = all_tiles,
+                           .tile_layer_limits = TileLayerLimits(max_layer_count)};
   std::map<ClusterTime, std::map<TileId, Stream>> frames;
   int duplicate_count = 0;
 
@@ -293,11 +296,54 @@ TEST_F(TilePathTest, FailureOfTheBaseEncoderCostsNoTile) {
   expect_complete_frames();
 }
 
-TEST_F(TilePathTest, CrashOfAParentCostsNoTile) {
+TEST_F(TilePathTest, CrashOfTheFirstParentCostsNoTile) {
   kill_node(parents[0]);
   run_frames(2s);
   expect_complete_frames();
   EXPECT_EQ(get_parent_name(child), parents[1]);
+}
+
+TEST_F(TilePathTest, CrashOfTheSecondParentCostsNoTile) {
+  kill_node(parents[1]);
+  run_frames(2s);
+  expect_complete_frames();
+  EXPECT_LT(std::max(get_max_delay(1), get_max_delay(2)), 30ms);
+}
+
+TEST_F(TilePathTest, ParentsShareTheTilesUnlessOneIsSlow) {
+  std::map<NodeName, std::set<int>> sent_tiles;
+  network.should_drop = [&](const NodeRecord& source, const NodeRecord& destination,
+                            ByteSpan message) {
+    if (get_message_type(message) == MessageType::Media && destination.name == child)
+      sent_tiles[source.name].insert(read_media_channel(message));
+    return false;
+  };
+  run_frames(1s);
+  EXPECT_EQ(sent_tiles[std::ranges::min(parents)], (std::set{0, 2}));
+  EXPECT_EQ(sent_tiles[std::ranges::max(parents)], (std::set{0, 1, 3}));
+
+  network.get_delay = [&](const NodeRecord& source, const NodeRecord&) {
+    return source.name == parents[1] ? 15ms : 1ms;
+  };
+  run_frames(5s);
+  expect_complete_frames();
+  sent_tiles.clear();
+  run_frames(1s);
+  EXPECT_EQ(sent_tiles[parents[1]], std::set{0});
+}
+
+TEST_F(TilePathTest, SecondParentWithoutViewersTakesOnlyItsShare) {
+  taps[1]->request = {.stage = "main"};
+  run_frames(6s);
+  std::set<int> received_tiles;
+  network.should_drop = [&](const NodeRecord&, const NodeRecord& destination, ByteSpan message) {
+    if (get_message_type(message) == MessageType::Media && destination.name == parents[1])
+      received_tiles.insert(read_media_channel(message));
+    return false;
+  };
+  run_frames(1s);
+  expect_complete_frames();
+  EXPECT_EQ(received_tiles, parents[1] < parents[0] ? (std::set{0, 2}) : (std::set{0, 1, 3}));
 }
 
 TEST_F(TilePathTest, SecondParentSuppliesATileThatTheFirstCannotReach) {
@@ -319,7 +365,7 @@ TEST_F(TilePathTest, LostPacketsAreRepaired) {
 }
 
 TEST_F(TilePathTest, RelaysTakeOnlyTheLayersThatAreNeededBelowThem) {
-  for (const auto& tap : taps) tap->request.layer_limit = 3;
+  for (const auto& tap : taps) tap->request.tile_layer_limits[1] = 3;
   settle_tree(5s);
   std::size_t size = 0;
   network.should_drop = [&](const NodeRecord& source, const NodeRecord&, ByteSpan message) {
@@ -328,9 +374,10 @@ TEST_F(TilePathTest, RelaysTakeOnlyTheLayersThatAreNeededBelowThem) {
   };
   run_frames(1s);
   EXPECT_EQ(count_deviating_frames(1, 3), 0);
+  EXPECT_EQ(count_deviating_frames(2), 0);
   EXPECT_LT(size, capture_times.size() * 2 * 3300 * 12 / 10);
 
-  for (const auto& tap : taps) tap->request.level = SubscriptionLevel::Base;
+  for (const auto& tap : taps) tap->request = {.stage = "main", .level = SubscriptionLevel::Base};
   settle_tree(5s);
   EXPECT_FALSE(get_tile_source(1).publisher.has_tile_subscriber("main"));
 }

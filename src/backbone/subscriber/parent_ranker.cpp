@@ -12,6 +12,8 @@ namespace {
 constexpr int window_frame_count = 60;
 // A parent may be slow only while it forwards detail, so it gets that back at most this often.
 constexpr Duration min_swap_duration = 60s;
+// Likewise for sharing the tiles. Equality lapses unless the next window confirms it.
+constexpr Duration inequality_duration = 20s, equality_duration = 5s;
 
 }  // namespace
 
@@ -36,6 +38,15 @@ void ParentRanker::add_lag(TimePoint now, const NodeName& name, Duration lag) {
   // Beyond this margin, most frames would arrive twice.
   if (excess_lag > FrameFetcher::fetch_delay) swap_end_time_ = now + min_swap_duration;
   if (excess_lag < -FrameFetcher::fetch_delay) swap_end_time_ = now;
+  equality_end_time_ = now + equality_duration;
+  if (std::chrono::abs(excess_lag) > FrameFetcher::fetch_delay)
+    equality_start_time_ = now + inequality_duration;
+}
+
+bool ParentRanker::are_equally_fast(TimePoint now, const NodeName& name,
+                                    const NodeName& other_name) const {
+  return now >= equality_start_time_ && now < equality_end_time_ &&
+         std::ranges::count(names_, name) > 0 && std::ranges::count(names_, other_name) > 0;
 }
 
 }  // namespace voxcast

@@ -17,6 +17,8 @@ class ParentRanker {
   // lag is the time since any path delivered the same frame. Ignores other nodes than the parents.
   void add_lag(TimePoint now, const NodeName& name, Duration lag);
   bool prefers_second_parent(TimePoint now) const { return now < swap_end_time_; }
+  // True for the two parents, in any order, if neither has lagged the other lately.
+  bool are_equally_fast(TimePoint now, const NodeName& name, const NodeName& other_name) const;
 
  private:
   struct LagSum {
@@ -27,6 +29,8 @@ class ParentRanker {
   std::array<NodeName, 2> names_;
   std::array<LagSum, 2> sums_;  // Of the current window.
   TimePoint swap_end_time_ = TimePoint::min();
+  TimePoint equality_start_time_ = TimePoint::min();
+  TimePoint equality_end_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

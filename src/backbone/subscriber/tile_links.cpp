@@ -31,7 +31,7 @@ bool TileLinks::add_encoders(TimePoint now, const TileEncoderList& list) {
 }
 
 void TileLinks::update_links(TimePoint now, SubscribeRequest request) {
-  request.is_tile_only = true;
+  request.level = SubscriptionLevel::None;
   request.is_only_source = false;
   std::erase_if(encoders_, [now](const auto& entry) { return now >= entry.second.expiry_time; });
   links_.clear();

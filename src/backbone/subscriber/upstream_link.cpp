@@ -54,12 +54,12 @@ void UpstreamLink::maintain_subscription(TimePoint now, SubscribeRequest request
     pending_expiry_time_ = now + pending_timeout + handshake_duration_;
     startup_expiry_time_ = now + startup_timeout;
   }
-  const bool has_changed = request.level != request_.level ||
-                           request.is_probe != request_.is_probe ||
-                           request.stage_state != request_.stage_state ||
-                           request.is_only_source != request_.is_only_source ||
-                           request.layer_limit != request_.layer_limit ||
-                           request.tile_layer_limits != request_.tile_layer_limits;
+  const bool has_changed =
+      request.level != request_.level || request.is_probe != request_.is_probe ||
+      request.stage_state != request_.stage_state ||
+      request.is_only_source != request_.is_only_source ||
+      request.layer_limit != request_.layer_limit || request.sent_tiles != request_.sent_tiles ||
+      request.tile_layer_limits != request_.tile_layer_limits;
   request.sequence_number = request_.sequence_number;
   request.fallback_priority = candidate_.fallback_priority;
   request_ = std::move(request);
@@ -74,9 +74,8 @@ void UpstreamLink::maintain_subscription(TimePoint now, SubscribeRequest request
 
 TimePoint UpstreamLink::get_request_time() const {
   if (!receiver_) return no_timeout;
-  TimePoint time =
-      request_time_ +
-      (request_.level == SubscriptionLevel::None ? idle_request_interval : request_interval);
+  const bool is_idle = request_.level == SubscriptionLevel::None && !request_.is_tile_only();
+  TimePoint time = request_time_ + (is_idle ? idle_request_interval : request_interval);
   if (is_overloaded()) return time;  // Retries and probes would only lengthen its input queue.
   if (first_unanswered_request_) {
     time =
