@@ -50,6 +50,11 @@ namespace Voxcast
         public static extern void voxcast_viewer_set_decode_thread_count(ViewerHandle viewer, uint threadCount);
         [DllImport(Library)]
         public static extern void voxcast_viewer_get_status(ViewerHandle viewer, out ViewerStatus status);
+        [DllImport(Library)]
+        public static extern Result voxcast_viewer_seek(ViewerHandle viewer, SeekOrigin origin, long offsetUs);
+        [DllImport(Library)] public static extern void voxcast_viewer_set_paused(ViewerHandle viewer, int isPaused);
+        [DllImport(Library)] public static extern void voxcast_viewer_go_live(ViewerHandle viewer);
+        [DllImport(Library)] public static extern void voxcast_viewer_get_timeline(ViewerHandle viewer, out Timeline timeline);
         [DllImport(Library)] public static extern IntPtr voxcast_viewer_get_refusal_cause(ViewerHandle viewer);
         [DllImport(Library)]
         public static extern UIntPtr voxcast_viewer_list_stages(ViewerHandle viewer, [Out] Stage[] stages, UIntPtr capacity);

@@ -6,7 +6,11 @@ namespace Voxcast
 {
     public enum Result { Ok, InvalidArgument, NotFound, PermissionDenied, SystemError }
     public enum Transport { Automatic, Udp, WebSocket }
-    public enum ViewerState { Connecting, Playing, Full, Interrupted, OffAir, Ended, Denied, TooFar }
+    public enum ViewerState
+    {
+        Connecting, Playing, Full, Interrupted, OffAir, Ended, Denied, TooFar, Paused, Buffering, NoRecording
+    }
+    public enum SeekOrigin { FromStart, BeforeLive }
     public enum StageState { Rehearsal, Live, Hold, Ended }
 
     public sealed class VoxcastException : Exception
@@ -76,6 +80,15 @@ namespace Voxcast
         public string Stage => NativeMethods.DecodeText(stage);
         public string Relay => NativeMethods.DecodeText(relay);
         public string LastError => NativeMethods.DecodeText(lastError);
+    }
+
+    /// <summary>The stage's latest show, and where the viewer is in it. See voxcast_timeline.</summary>
+    [StructLayout(LayoutKind.Sequential)]
+    public struct Timeline
+    {
+        [MarshalAs(UnmanagedType.Bool)] public bool IsLive, CanRewind, IsDelayOffered;
+        public int SeekCount;
+        public long StartTimeUs, DurationUs, PositionUs;
     }
 
     [StructLayout(LayoutKind.Sequential)]

@@ -106,6 +106,21 @@ namespace Voxcast
 
         public void SwitchStage(string stage) => CheckResult(voxcast_viewer_switch_stage(handle, EncodeText(stage)));
 
+        /// <summary>Leaves the live show, and plays its recording from the second that is offsetUs from origin.</summary>
+        public void Seek(SeekOrigin origin, long offsetUs) => CheckResult(voxcast_viewer_seek(handle, origin, offsetUs));
+
+        /// <summary>Pausing a live viewer leaves the live show; resuming plays on from the recording.</summary>
+        public void SetPaused(bool isPaused) => voxcast_viewer_set_paused(handle, isPaused ? 1 : 0);
+
+        public void GoLive() => voxcast_viewer_go_live(handle);
+
+        public Timeline GetTimeline()
+        {
+            Timeline timeline;
+            voxcast_viewer_get_timeline(handle, out timeline);
+            return timeline;
+        }
+
         /// <summary>Moves the detail to where the viewer looks. Returns false for an invalid pose, which counts as none.</summary>
         public bool SetHeadPose(HeadPose pose) => voxcast_viewer_set_head_pose(handle, ref pose) == Result.Ok;
 

@@ -68,8 +68,12 @@ typedef enum voxcast_viewer_state {
   VOXCAST_STATE_INTERRUPTED = 3, /* Frames stopped; recovers by itself. */
   VOXCAST_STATE_OFF_AIR = 4,     /* The stage is in rehearsal or on hold. */
   VOXCAST_STATE_ENDED = 5,
-  VOXCAST_STATE_DENIED = 6, /* The ticket or the stage was rejected; see last_error. */
-  VOXCAST_STATE_TOO_FAR = 7 /* Refused: frames would arrive too late. Retries by itself. */
+  VOXCAST_STATE_DENIED = 6,  /* The ticket or the stage was rejected; see last_error. */
+  VOXCAST_STATE_TOO_FAR = 7, /* Refused: frames would arrive too late. Retries by itself. */
+  /* These three occur only after voxcast_viewer_seek() or voxcast_viewer_set_paused(). */
+  VOXCAST_STATE_PAUSED = 8,
+  VOXCAST_STATE_BUFFERING = 9,    /* Waits for the recording; continues by itself. */
+  VOXCAST_STATE_NO_RECORDING = 10 /* No such show or position, or no rewind; see last_error. */
 } voxcast_viewer_state;
 
 typedef enum voxcast_stage_state {
@@ -90,8 +94,8 @@ typedef struct voxcast_frame {
   const voxcast_point* points; /* Valid until the next voxcast_viewer_get_frame(). */
   uint32_t point_count;
   uint32_t layer_count;    /* Without the top layer if only a part of the stage has it. */
-  int64_t capture_time_us; /* On the cluster timebase. Increases with each new frame. */
-  int64_t age_us;          /* Estimated time from capture to display_time_us. */
+  int64_t capture_time_us; /* On the cluster timebase. Increases, except at a seek. */
+  int64_t age_us;          /* Estimated time from capture to display_time_us, if live. */
   float voxel_size_m;
 } voxcast_frame;
 
@@ -123,6 +127,24 @@ typedef struct voxcast_viewer_status {
   char last_error[256];
 } voxcast_viewer_status;
 
+typedef enum voxcast_seek_origin {
+  VOXCAST_SEEK_FROM_START = 0, /* After the show's first frame. */
+  VOXCAST_SEEK_BEFORE_LIVE = 1 /* Before now, or before the end of a show that has ended. */
+} voxcast_seek_origin;
+
+/* The stage's latest show, and where the viewer is in it. */
+typedef struct voxcast_timeline {
+  int32_t is_live;    /* 0 from a pause or a seek until voxcast_viewer_go_live(). Show it. */
+  int32_t can_rewind; /* The stage allows pausing and seeking. */
+  /* The viewer is too far away for live playback, or often interrupted. Offer to seek to 10 s
+   * before live, which plays from a buffer. The viewer never does that by itself. */
+  int32_t is_delay_offered;
+  uint32_t seek_count;   /* Increases when a seek, or a change of is_live, takes effect. */
+  int64_t start_time_us; /* Capture time of the first frame; 0 while there is no recording. */
+  int64_t duration_us;   /* Of the recording. While live, it is updated every 10 s. */
+  int64_t position_us;   /* From start_time_us. While live, it equals duration_us. */
+} voxcast_timeline;
+
 typedef struct voxcast_stage {
   voxcast_stage_state state;
   char name[VOXCAST_NAME_CAPACITY];
@@ -151,6 +173,22 @@ VOXCAST_API int64_t voxcast_viewer_pull_audio(voxcast_viewer* viewer, int64_t ou
 
 /* Real-time. If the relay refuses stage, the current stage continues and last_error says why. */
 VOXCAST_API voxcast_result voxcast_viewer_switch_stage(voxcast_viewer* viewer, const char* stage);
+
+/* Real-time. Leaves the live show, and plays its recording from the start of the second that is
+ * offset_us from origin. A time before the show gives its start, and one that is not recorded yet
+ * gives the latest that is. A paused viewer stays paused, and shows the new position. */
+VOXCAST_API voxcast_result voxcast_viewer_seek(voxcast_viewer* viewer, voxcast_seek_origin origin,
+                                               int64_t offset_us);
+
+/* Real-time. Pausing a live viewer leaves the live show; resuming plays on from the recording. */
+VOXCAST_API void voxcast_viewer_set_paused(voxcast_viewer* viewer, int is_paused);
+
+/* Real-time. Ends a pause too, as does voxcast_viewer_switch_stage(). */
+VOXCAST_API void voxcast_viewer_go_live(voxcast_viewer* viewer);
+
+/* Real-time. */
+VOXCAST_API void voxcast_viewer_get_timeline(const voxcast_viewer* viewer,
+                                             voxcast_timeline* timeline);
 
 /* Real-time. Spends the link, the decoder's time and the point limit where the viewer looks. Call
  * it for each rendered frame. A null pose, the default, asks for equal detail in every direction.

@@ -1,3 +1,4 @@
+#include <cmath>
 #include <csignal>
 
 #include <fmt/format.h>
@@ -18,6 +19,7 @@ struct WatchArguments {
   std::string ca_certificate_path;
   std::string ticket_path;
   std::string transport = "auto";
+  std::optional<double> rewind_s, from_s;
   std::vector<float> position, target = {0, 1.6F, 0};
   WatchOptions watch;
 };
@@ -57,8 +59,7 @@ Status apply_head_pose(WatchArguments& arguments) {
                   fmt::join(arguments.position, " "), fmt::join(arguments.target, " ")));
 }
 
-Status run_watch_command(WatchArguments& arguments) {
-  VOXCAST_RETURN_IF_ERROR(apply_head_pose(arguments));
+Status apply_relay_options(WatchArguments& arguments) {
   VOXCAST_RETURN_IF_ERROR(apply_local_defaults(arguments));
   ViewerOptions& viewer = arguments.watch.viewer;
   for (const std::string& relay : arguments.relays) {
@@ -75,7 +76,20 @@ Status run_watch_command(WatchArguments& arguments) {
   arguments.watch.ca_certificate_pem = *certificate;
   viewer.has_websocket_fallback = arguments.transport == "auto";
   if (arguments.transport == "websocket") viewer.transport_kind = TransportKind::WebSocket;
+  return {};
+}
 
+Status run_watch_command(WatchArguments& arguments) {
+  VOXCAST_RETURN_IF_ERROR(apply_head_pose(arguments));
+  if (const std::optional<double> offset_s =
+          arguments.from_s ? arguments.from_s : arguments.rewind_s) {
+    if (std::isnan(*offset_s))
+      return make_error(ErrorCode::InvalidInput, "--rewind and --from take seconds, not nan");
+    arguments.watch.viewer.start_position = {
+        arguments.from_s ? SeekOrigin::ShowStart : SeekOrigin::Live, from_seconds(*offset_s)};
+  }
+  if (arguments.watch.recording_path.empty())
+    VOXCAST_RETURN_IF_ERROR(apply_relay_options(arguments));
   static std::atomic<bool> is_stop_requested = false;
   for (const int signal_number : {SIGINT, SIGTERM})
     std::signal(signal_number, [](int) { is_stop_requested = true; });
@@ -86,6 +100,17 @@ CommandRunner add_watch_command(CLI::App& command) {
   const auto arguments = std::make_shared<WatchArguments>();
   WatchOptions& watch = arguments->watch;
   add_config_option(command, arguments->config_path);
+  command.add_option("recording", watch.recording_path,
+                     "A .vxc file, or a directory from `replay export --web`, to play instead");
+  const CLI::Range offset_range(0.0, SeekTarget::max_offset_s);
+  CLI::Option* rewind =
+      command
+          .add_option("--rewind", arguments->rewind_s,
+                      "Play the current show from this many seconds ago, or from its start")
+          ->check(offset_range);
+  command.add_option("--from", arguments->from_s, "Play from this many seconds after its start")
+      ->check(offset_range)
+      ->excludes(rewind);
   command.add_option("--relay", arguments->relays, "Relay as HOST:PORT; may be repeated");
   command.add_option("--ca", arguments->ca_certificate_path, "The cluster's CA certificate file");
   CLI::Option* ticket = command.add_option("--ticket", watch.viewer.ticket, "The ticket's text");

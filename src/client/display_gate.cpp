@@ -19,6 +19,7 @@ bool is_later_capture(const FrameId& frame, const FrameId& previous) {
 
 // Returns the latest time at which frame may be selected.
 TimePoint get_deadline(const ScheduledFrame& frame, Duration display_lead = {}) {
+  if (!frame.is_live) return no_timeout;
   const TimePoint earliest_capture_time = frame.local_capture_time - frame.clock_error;
   return earliest_capture_time + max_frame_age - rig_clock_margin -
          std::max(display_lead, min_display_lead);
@@ -26,7 +27,7 @@ TimePoint get_deadline(const ScheduledFrame& frame, Duration display_lead = {}) 
 
 // Accepting one such frame would block every frame captured before its timestamp.
 bool is_from_future(const ScheduledFrame& frame, TimePoint now) {
-  return frame.local_capture_time - frame.clock_error > now + display_margin;
+  return frame.is_live && frame.local_capture_time - frame.clock_error > now + display_margin;
 }
 
 ScheduledFrame describe_stream(const FrameUnits& stream) {
@@ -63,6 +64,11 @@ ScheduledFrame describe_frame(const FrameUnits& frame) {
 
 bool DisplayGate::add_frame(TimePoint now, const ScheduledFrame& frame) {
   if (!reference_chain_.extend_chain(frame) || !frame.has_tile_references) return false;
+  if (frame.seek_count != seek_count_) {
+    seek_count_ = frame.seek_count;
+    pending_count_ = 0;
+    newest_id_ = {.capture_time = ClusterTime::min()};
+  }
   if (!is_later_capture(frame.frame_id, newest_id_)) return false;
   if (frame.playout_time > frame.local_capture_time + max_frame_age) return false;  // Hidden.
   if (is_from_future(frame, now) || now > get_deadline(frame)) return false;

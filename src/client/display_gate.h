@@ -27,6 +27,10 @@ struct ScheduledFrame {
   TimePoint local_capture_time;
   Duration clock_error{};
   TimePoint playout_time;  // The frame is held until this time.
+  // A recorded frame has no deadline, and its local_capture_time is when it is due.
+  bool is_live = true;
+  std::uint32_t seek_count = 0;  // Seeks, and changes of is_live, before this frame was decoded.
+  std::uint64_t buffer_tag = 0;  // For the driver, to find the frame's points.
 };
 
 // Sets the fields that follow from frame.
@@ -55,6 +59,7 @@ class TileReferenceChain {
 // Decides what may be displayed, and alone enforces two promises:
 //   P1: the reference chain of a displayed frame is complete;
 //   P2: capture times increase strictly, and no frame is first displayed after max_frame_age.
+//       A seek restarts the order, and a frame that is marked as not live has no age limit.
 // It runs on the thread that renders, never allocates, and lives as long as the display, so its
 // rules hold across failover, stage switches and sleep.
 class DisplayGate {
@@ -77,6 +82,7 @@ class DisplayGate {
 
   std::array<ScheduledFrame, capacity> pending_;  // In increasing capture time.
   std::size_t pending_count_ = 0;
+  std::uint32_t seek_count_ = 0;
   FrameId newest_id_{.capture_time = ClusterTime::min()};  // Of any accepted frame.
   ReferenceChain reference_chain_;
 };

@@ -26,9 +26,15 @@ ViewerClient::ViewerClient(Transport& transport, ViewerOptions options)
       options_(std::move(options)),
       reconciler_(transport, options_, clock_, playout_, statistics_) {}
 
-void ViewerClient::start(TimePoint now) { update_sessions(now); }
+void ViewerClient::start(TimePoint now) {
+  if (options_.part_reader != nullptr) reconciler_.close_sessions();
+  if (options_.start_position || options_.part_reader != nullptr)
+    seek_to(now, options_.start_position.value_or(SeekTarget{}));
+  update_sessions(now);
+}
 
 void ViewerClient::leave() {
+  time_shift_.get_player().stop_playback();
   reconciler_.close_sessions();
   playout_.clear_frames();
 }
@@ -36,6 +42,8 @@ void ViewerClient::leave() {
 void ViewerClient::switch_stage(TimePoint now, const StageName& stage) {
   ++statistics_.stage_switch_count;
   if (stage == get_stage()) return;
+  return_to_live(now);
+  if (is_live()) time_shift_.get_player().forget_timeline();
   playout_.clear_frames();
   audio_packets_.clear();
   audio_fetcher_ = {};
@@ -51,20 +59,25 @@ void ViewerClient::set_bandwidth_limit(TimePoint now, double megabits_per_second
       megabits_per_second > 0 ? static_cast<std::uint32_t>(std::clamp(
                                     1000 * megabits_per_second, 1.0, max_bandwidth_limit_kbps))
                               : 0;
+  time_shift_.get_player().get_limits().bandwidth_mbps = limit_kbps / 1000.0;
   if (std::exchange(bandwidth_limit_kbps_, limit_kbps) != limit_kbps) send_viewer_report(now);
 }
 
 void ViewerClient::set_head_pose(TimePoint now, const std::optional<HeadPose>& head_pose) {
+  time_shift_.get_player().get_limits().head_pose = head_pose;
   if (std::exchange(head_pose_, head_pose) != head_pose) send_viewer_report(now);
 }
 
 const FrameUnits* ViewerClient::poll_decode_job(TimePoint now) {
-  const DecodeJob* job = playout_.start_decode(now);
+  if (decoding_frame_) return nullptr;
+  const DecodeJob* job = is_live() ? playout_.start_decode(now) : start_recorded_decode(now);
   if (!job) return nullptr;
   decoding_frame_ = describe_frame(job->frame);
   decoding_frame_->playout_time = job->playout_time;
   decoding_units_ = &job->frame;
   decoding_frame_->stage_switch_count = statistics_.stage_switch_count;
+  decoding_frame_->is_live = is_live();
+  decoding_frame_->seek_count = statistics_.seek_count;
   return &job->frame;
 }
 
@@ -73,6 +86,7 @@ std::optional<ScheduledFrame> ViewerClient::handle_decode_result(TimePoint now, 
   std::optional<ScheduledFrame> frame = std::exchange(decoding_frame_, std::nullopt);
   if (!frame) return std::nullopt;
   if (has_succeeded) frame->has_tile_references = tile_chain_.extend_chains(*decoding_units_);
+  if (!frame->is_live) return finish_recorded_decode(now, *frame, has_succeeded, decode_duration);
   playout_.finish_decode(now, has_succeeded, decode_duration);
   send_viewer_report(now);
   if (!has_succeeded) {
@@ -115,6 +129,7 @@ void ViewerClient::send_playback_report(TimePoint now) {
 }
 
 std::optional<AudioPacket> ViewerClient::poll_audio_packet() {
+  if (!is_live()) return time_shift_.get_player().poll_audio_packet();
   if (audio_packets_.empty()) return std::nullopt;
   AudioPacket packet = std::move(audio_packets_.front());
   audio_packets_.pop_front();
@@ -122,12 +137,16 @@ std::optional<AudioPacket> ViewerClient::poll_audio_packet() {
 }
 
 std::optional<ClusterTime> ViewerClient::get_playout_position(TimePoint now) const {
+  if (!is_live()) return time_shift_.get_player().get_playout_position(now);
   const std::optional<Duration> delay = audio_delay_.get_delay(playout_.get_playout_delay());
   if (!delay) return std::nullopt;
   return clock_.get_cluster_time(now) - *delay;
 }
 
 std::string ViewerClient::get_last_error() const {
+  if (const std::string& error = time_shift_.get_player().get_error();
+      !error.empty() && !reconciler_.get_admission().get_refusal_state())
+    return error;
   if (!statistics_.is_late) return reconciler_.get_admission().get_last_error();
   return "frames arrive " + std::to_string(arrival_age_ / 1ms) +
          " ms after their capture, too old to be displayed; the limit on this connection is " +
@@ -175,13 +194,14 @@ void ViewerClient::handle_message(TimePoint now, ConnectionId id, ByteSpan messa
   RelaySession* session = reconciler_.get_pool().find_session(id);
   if (!session) return;
   statistics_.received_size += message.size();
+  if (time_shift_.handle_message(now, id, message)) return session->record_media(now);
   if (is_media_message(get_message_type(message))) return handle_media(now, *session, message);
   handle_control_message(now, *session, message);
   update_sessions(now);
 }
 
 void ViewerClient::handle_media(TimePoint now, RelaySession& session, ByteSpan message) {
-  if (!session.get_receiver()) return;
+  if (!session.get_receiver() || !is_live()) return;
   session.record_media(now);
   // Media that overtakes the first JoinResponse stays unacknowledged, so the relay repairs it.
   if (!clock_.has_estimate()) return;
@@ -277,6 +297,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   } else if (const auto denial = parse_message<AccessDenial>(message)) {
     reconciler_.handle_denial(now, session, *denial);
   } else if (const auto response = parse_join_response(message)) {
+    if (response->distance) statistics_.can_rewind = response->status.allows_rewind;
     if (response->clock) add_clock_sample(now, session, *response->clock);
     if (response->clock) playback_meter_.set_frame_interval(response->frame_interval);
     reconciler_.handle_response(now, session, *response);
@@ -327,6 +348,8 @@ void ViewerClient::handle_timeout(TimePoint now) {
   last_timeout_time_ = now;
   if (now >= reconciler_.get_next_timeout()) update_sessions(now);
   stage_forwarder_.handle_timeout(now);
+  time_shift_.handle_timeout(now);
+  if (!is_live()) update_state(now);
   request_missing_audio(now);
   visit_receivers([&](MediaReceiver& receiver) { receiver.handle_timeout(now); });
 }
@@ -339,7 +362,9 @@ TimePoint ViewerClient::get_next_timeout() const {
   if (const ClusterTime time = audio_fetcher_.get_request_time(); time != ClusterTime::max())
     timeout = std::min(timeout, std::max(clock_.get_local_time(time), last_timeout_time_ + 1ms));
   // A job that is already due waits for poll_decode_job(), not for another timeout.
-  const TimePoint decode_time = playout_.get_next_decode_time();
+  timeout = std::min(timeout, time_shift_.get_next_timeout());
+  const TimePoint decode_time =
+      is_live() ? playout_.get_next_decode_time() : time_shift_.get_player().get_next_decode_time();
   return decode_time > last_timeout_time_ ? std::min(timeout, decode_time) : timeout;
 }
 
@@ -363,7 +388,7 @@ void ViewerClient::update_state(TimePoint now) {
   ViewerState& state = statistics_.state;
   // An expired ticket lasts until the end of its show, which is no failure.
   const bool has_expired_with_show =
-      statistics_.stage_state == StageState::Ended &&
+      is_live() && statistics_.stage_state == StageState::Ended &&
       reconciler_.get_admission().get_last_refusal() == JoinResult::TicketExpired;
   if (reconciler_.get_admission().get_refusal_state() && !has_expired_with_show) {
     state = *reconciler_.get_admission().get_refusal_state();
@@ -379,13 +404,15 @@ void ViewerClient::update_state(TimePoint now) {
     state = now - *last_playout_time_ < interruption_threshold ? ViewerState::Playing
                                                                : ViewerState::Interrupted;
   }
-  playback_meter_.set_frames_expected(
-      now, statistics_.admission_time && (primary ? primary->get_status().is_media_allowed
-                                                  : statistics_.stage_state == StageState::Live));
+  playback_meter_.set_frames_expected(now,
+                                      is_live() && statistics_.admission_time &&
+                                          (primary ? primary->get_status().is_media_allowed
+                                                   : statistics_.stage_state == StageState::Live));
   statistics_.is_late =
       (state == ViewerState::Connecting || state == ViewerState::Interrupted) &&
       now < late_arrival_time_ + lateness_report_delay &&
       now > std::max(timely_arrival_time_, *statistics_.admission_time) + lateness_report_delay;
+  update_time_shift(now);
   if (statistics_.is_late) send_playback_report(now);
 }
 

@@ -9,6 +9,7 @@
 #include "client/display_gate.h"
 #include "client/playback_meter.h"
 #include "client/playback_timer.h"
+#include "client/recorded/time_shift.h"
 #include "client/session/session_reconciler.h"
 #include "client/session/stage_state_forwarder.h"
 #include "client/viewer_clock.h"
@@ -41,12 +42,25 @@ class ViewerClient : public ConnectionHandler {
   void leave();
   // If the relay refuses stage, the current stage continues and get_last_error() says why.
   void switch_stage(TimePoint now, const StageName& stage);
+  // These leave the live show; see ViewerStatistics::is_live. A seek keeps a pause.
+  void seek_to(TimePoint now, const SeekTarget& target);
+  void set_paused(TimePoint now, bool is_paused);
+  // Does nothing with ViewerOptions::part_reader.
+  void return_to_live(TimePoint now);
+  // For the driver of ViewerOptions::part_reader.
+  void handle_read_result(TimePoint now, PartReadResult result);
   // Asks the relay for at most this rate; 0 removes the limit. The base layer always flows.
   void set_bandwidth_limit(TimePoint now, double megabits_per_second);
   // Limits the points of later decode jobs; 0 removes the limit. Only a base layer may exceed it.
-  void set_max_point_count(std::uint32_t point_count) { playout_.set_max_point_count(point_count); }
+  void set_max_point_count(std::uint32_t point_count) {
+    playout_.set_max_point_count(point_count);
+    time_shift_.get_player().get_limits().max_point_count = point_count;
+  }
   // Call with the display_lead that DisplayGate::select_frame() gets, unless that is 0.
-  void set_display_lead(Duration display_lead) { playout_.set_display_lead(display_lead); }
+  void set_display_lead(Duration display_lead) {
+    playout_.set_display_lead(display_lead);
+    time_shift_.get_player().set_display_lead(display_lead);
+  }
   // Lets the relay withhold detail that is out of view or too distant to resolve.
   void set_head_pose(TimePoint now, const std::optional<HeadPose>& head_pose);
 
@@ -66,8 +80,10 @@ class ViewerClient : public ConnectionHandler {
   // Call if audio is played. output_delay is the time from pulling a sample to hearing it.
   void set_audio_output_delay(Duration output_delay) {
     audio_delay_.set_output_delay(output_delay);
+    time_shift_.get_player().set_audio_output_delay(output_delay);
   }
-  // Returns the capture time that is due at now, for audio; nothing before the first media.
+  // Returns the capture time that is due at now, for audio; nothing before the first media,
+  // and while a recording stands still. Drop buffered audio then, and when seek_count changes.
   std::optional<ClusterTime> get_playout_position(TimePoint now) const;
 
   ViewerState get_state() const { return statistics_.state; }
@@ -103,6 +119,13 @@ class ViewerClient : public ConnectionHandler {
   void handle_pong(TimePoint now, RelaySession& session, const ClockPong& pong);
   void add_tiles(TimePoint now, const ReceivedMedia& media);
   void record_arrival_age(TimePoint now, Duration age);
+  // The last four are in viewer_client_rewind.cpp, with the public ones about seeking.
+  bool is_live() const { return !time_shift_.is_active(); }
+  void start_seek(TimePoint now, const SeekTarget& target, bool shows_picture);
+  void update_time_shift(TimePoint now);
+  const DecodeJob* start_recorded_decode(TimePoint now);
+  std::optional<ScheduledFrame> finish_recorded_decode(TimePoint now, ScheduledFrame frame,
+                                                       bool has_succeeded, Duration duration);
   void request_directory(const RelaySession& primary);
   void send_playback_report(TimePoint now);
   void update_sessions(TimePoint now);
@@ -122,6 +145,7 @@ class ViewerClient : public ConnectionHandler {
   PlayoutBuffer playout_;
   ViewerClock clock_;
   SessionReconciler reconciler_;
+  TimeShift time_shift_{transport_, options_.part_reader};
   StageStateForwarder stage_forwarder_{transport_, reconciler_.get_pool()};
   RingBuffer<AudioPacket> audio_packets_;
   AudioDelay audio_delay_;

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/recorded/seek_target.h"
 #include "core/address.h"
 #include "core/identity.h"
 #include "core/stage_state.h"
@@ -15,6 +16,8 @@
 #include "transport/transport.h"
 
 namespace voxcast {
+
+class PartReader;
 
 struct ViewerOptions {
   // The first is contacted first. Relays name further relays, so one address is enough.
@@ -29,6 +32,9 @@ struct ViewerOptions {
   std::uint64_t seed = 0;  // Must differ between runs: the viewer id derives from it.
   // Optional: get_resume_token() of an earlier run with this ticket, which may have expired since.
   std::string resume_token;
+  std::optional<SeekTarget> start_position;  // Absent: live.
+  // If set, the viewer contacts no relay and plays this recording. It must outlive the viewer.
+  PartReader* part_reader = nullptr;
 };
 
 enum class ViewerState : std::uint8_t {
@@ -40,6 +46,10 @@ enum class ViewerState : std::uint8_t {
   Ended,        // The show has ended.
   Denied,       // The ticket or the stage name was rejected.
   TooFar,       // Refused, since no relay could deliver frames in time; retries by itself.
+  // Only while the viewer is not live.
+  Paused,
+  Buffering,    // Waits for the recording; continues by itself.
+  NoRecording,  // The stage does not allow rewinding, or has no such show or position.
 };
 
 // Returns the lower-case name that JSON output and the browser use.
@@ -61,6 +71,15 @@ struct ViewerStatistics {
   std::uint32_t failover_count = 0;
   std::uint32_t standby_count = 0;  // Idle sessions that are ready to take over.
   std::uint32_t stage_switch_count = 0;
+
+  bool is_live = true;      // False from a pause or a seek until the return to live.
+  bool can_rewind = false;  // The stage has `rewind = true`.
+  // The viewer is too far away or often interrupted, and could play a few seconds behind instead.
+  bool is_delay_offered = false;
+  std::uint32_t seek_count = 0;  // Includes each change of is_live.
+  ClusterTime show_start_time;   // Capture time of the recording's start; zero if it is unknown.
+  Duration recorded_duration{};  // From show_start_time to the end of what can be played.
+  Duration position{};           // From show_start_time. While live, it is recorded_duration.
 
   std::uint64_t received_size = 0;  // Message bytes from all relays.
   std::uint64_t decoded_frame_count = 0;

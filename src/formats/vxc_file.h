@@ -60,6 +60,14 @@ class VxcReader {
   Result<VxcRecord> read_record();
 
   std::uint64_t get_offset() const { return offset_; }
+  // Returns a reader that continues here once the input is at get_offset() again.
+  VxcReader copy_position() const {
+    VxcReader copy(*input_);
+    copy.version_ = version_;
+    copy.checksum_ = checksum_;
+    copy.offset_ = offset_;
+    return copy;
+  }
 
  private:
   explicit VxcReader(std::istream& input) : input_(&input) {}

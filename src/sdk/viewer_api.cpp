@@ -16,6 +16,8 @@ static_assert(VOXCAST_NAME_CAPACITY == max_name_size + 1);
 static_assert(VOXCAST_AUDIO_SAMPLE_RATE_HZ == audio_sample_rate_hz);
 static_assert(VOXCAST_AUDIO_CHANNEL_COUNT == audio_channel_count);
 static_assert(VOXCAST_STATE_TOO_FAR == static_cast<int>(ViewerState::TooFar));
+static_assert(VOXCAST_STATE_NO_RECORDING == static_cast<int>(ViewerState::NoRecording));
+static_assert(VOXCAST_SEEK_BEFORE_LIVE == static_cast<int>(SeekOrigin::Live));
 static_assert(VOXCAST_STAGE_ENDED == static_cast<int>(StageState::Ended));
 
 struct voxcast_viewer {
@@ -102,6 +104,33 @@ voxcast_result voxcast_viewer_switch_stage(voxcast_viewer* viewer, const char* s
   }
   viewer->core->switch_stage(name);
   return VOXCAST_OK;
+}
+
+voxcast_result voxcast_viewer_seek(voxcast_viewer* viewer, voxcast_seek_origin origin,
+                                   int64_t offset_us) {
+  if (origin != VOXCAST_SEEK_FROM_START && origin != VOXCAST_SEEK_BEFORE_LIVE)
+    return report_api_error(ErrorCode::InvalidInput, "origin must be a voxcast_seek_origin");
+  if (offset_us < 0 || Duration(offset_us) > from_seconds(SeekTarget::max_offset_s))
+    return report_api_error(ErrorCode::InvalidInput, "offset_us must be from 0 to 10^15");
+  viewer->core->seek_to({static_cast<SeekOrigin>(origin), Duration(offset_us)});
+  return VOXCAST_OK;
+}
+
+void voxcast_viewer_set_paused(voxcast_viewer* viewer, int is_paused) {
+  viewer->core->set_paused(is_paused != 0);
+}
+
+void voxcast_viewer_go_live(voxcast_viewer* viewer) { viewer->core->return_to_live(); }
+
+void voxcast_viewer_get_timeline(const voxcast_viewer* viewer, voxcast_timeline* timeline) {
+  const ViewerStatistics statistics = viewer->core->get_status().statistics;
+  *timeline = {.is_live = statistics.is_live,
+               .can_rewind = statistics.can_rewind,
+               .is_delay_offered = statistics.is_delay_offered,
+               .seek_count = statistics.seek_count,
+               .start_time_us = statistics.show_start_time.time_since_epoch().count(),
+               .duration_us = statistics.recorded_duration.count(),
+               .position_us = statistics.position.count()};
 }
 
 voxcast_result voxcast_viewer_set_head_pose(voxcast_viewer* viewer, const voxcast_head_pose* pose) {

@@ -25,6 +25,17 @@ interface CoreExports {
     seed: number,
     hasWebRtc: boolean,
   ): 0 | 1;
+  startRecording(): void;
+  handleReadResult(
+    id: number,
+    outcome: number,
+    bytes: Pointer,
+    size: number,
+    firstByteTimeMs: number,
+  ): void;
+  seek(isBeforeLive: boolean, offsetMs: number): void;
+  setPaused(isPaused: boolean): void;
+  goLive(): void;
   handleConnected(id: number): void;
   handleMessage(id: number, message: Pointer, size: number, arrivalTimeMs: number): void;
   handleClosed(id: number): void;

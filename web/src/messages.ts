@@ -6,7 +6,17 @@ export const POINT_SIZE = 16;
 export type Vector3 = [x: number, y: number, z: number];
 export type StageState = "rehearsal" | "live" | "hold" | "ended";
 export type ViewerState =
-  "connecting" | "playing" | "full" | "interrupted" | "off_air" | "ended" | "denied" | "too_far";
+  | "connecting"
+  | "playing"
+  | "full"
+  | "interrupted"
+  | "off_air"
+  | "ended"
+  | "denied"
+  | "too_far"
+  | "paused"
+  | "buffering"
+  | "no_recording";
 
 export interface HeadPose {
   position: Vector3;
@@ -48,12 +58,22 @@ export interface ClientStatus {
   resumeToken: string;
   /** 1 while frames arrive too old to be displayed, which lastError then describes. */
   isLate: number;
+  /** False from a pause or a seek until the return to live, and for a static export. */
+  isLive: boolean;
+  /** The stage allows pausing and seeking. */
+  canRewind: boolean;
+  /** The viewer is too far away or often interrupted, and could play a few seconds behind. */
+  isDelayOffered: boolean;
+  /** From the start of the show. While live, it equals durationMs. */
+  positionMs: number;
+  /** Of the recording. While live, it is updated every 10 s. */
+  durationMs: number;
   receivedSize: number;
   fullLayerCount: number;
   standbyCount: number;
   decodeMs: number;
   roundTripMs: number;
-  /** The capture time that is due, minus the local time. Absent before the first frame. */
+  /** The capture time that is due, minus the local time. Absent while nothing plays. */
   playoutOffsetMs?: number;
 }
 
@@ -66,6 +86,8 @@ export interface JoinOptions {
   stage: string;
   /** From the ClientStatus of an earlier run with this ticket. */
   resumeToken?: string;
+  /** The directory of a static export, which is then played instead of a relay's show. */
+  recordingUrl?: string;
 }
 
 export interface StartCommand extends JoinOptions {
@@ -114,6 +136,9 @@ export type WorkerCommand =
   | StartCommand
   | PeerEvent
   | { type: "switchStage"; stage: string }
+  | { type: "seek"; isBeforeLive: boolean; offsetMs: number }
+  | { type: "setPaused"; isPaused: boolean }
+  | { type: "goLive" }
   | { type: "setBandwidthLimit"; megabitsPerSecond: number }
   | { type: "setMaxPointCount"; pointCount: number }
   | { type: "recordDisplay"; captureTimeMs: number; ageMs: number }
@@ -130,5 +155,7 @@ export type AudioCommand =
   | { type: "attachWorker"; port: MessagePort }
   | { type: "addPacket"; sourceId: number; captureTimeMs: number; payload: Uint8Array }
   | { type: "clearPackets" }
+  /** Also drops the playout offset. */
+  | { type: "restartPlayout" }
   /** offsetMs is the capture time to play, minus the AudioContext's time. */
   | { type: "setPlayoutOffset"; offsetMs: number };

@@ -12,17 +12,19 @@ import {
 import { SoundControls } from "./ui/sound_controls";
 import { StagePicker } from "./ui/stage_picker";
 import { StatisticsPanel } from "./ui/statistics_panel";
+import { TimelineControls } from "./ui/timeline_controls";
 import { VrButton } from "./ui/vr_button";
 import { ScreenWakeLock } from "./ui/wake_lock";
 
 /** Connects player to the renderer and the controls of index.html. */
-export function startViewerPage(player: Player): void {
+export function startViewerPage(player: Player, hasLiveShow: boolean): void {
   const renderer = new StageRenderer(getElement("stage-canvas", HTMLCanvasElement), player);
   const statistics = new StatisticsPanel();
   const alerts = new AlertBar();
   const stagePicker = new StagePicker(alerts, (stage) => player.switchStage(stage));
   const sound = new SoundControls((level) => player.setVolume(level));
   const wakeLock = new ScreenWakeLock();
+  const timeline = new TimelineControls(player, hasLiveShow);
 
   const bandwidthLimit = getElement("bandwidth-limit", HTMLSelectElement);
   const applyBandwidthLimit = (): void => player.setBandwidthLimit(Number(bandwidthLimit.value));
@@ -34,7 +36,10 @@ export function startViewerPage(player: Player): void {
   const vrButton = new VrButton(
     alerts,
     () => sound.startSoundUnlessMuted(),
-    (session) => renderer.attachXrSession(session),
+    (session) => {
+      timeline.attachXrSession(session);
+      return renderer.attachXrSession(session);
+    },
   );
 
   player.addEventListener("frame", ({ frame }) => {
@@ -45,8 +50,9 @@ export function startViewerPage(player: Player): void {
     const isPictureLost = status.state === "playing" && renderer.isContextLost();
     const notice = isPictureLost ? LOST_CONTEXT_NOTICE : describeStatus(status);
     showNotice(notice);
-    showStageState(status.stageState);
-    renderer.setNotice(notice.title);
+    showStageState(status);
+    timeline.updateStatus(status);
+    renderer.setNotice([notice.title, timeline.describeForHeadset()].filter(Boolean).join(". "));
     statistics.updateStatus(status);
     stagePicker.updateStatus(status);
     wakeLock.setEnabled(status.state === "playing");
@@ -56,7 +62,7 @@ export function startViewerPage(player: Player): void {
     wakeLock.setEnabled(false);
     void vrButton.endSession(); // A headset does not show the notice.
   });
-  player.addEventListener("frame", registerServiceWorker);
+  if (hasLiveShow) player.addEventListener("frame", registerServiceWorker);
   function registerServiceWorker(): void {
     player.removeEventListener("frame", registerServiceWorker);
     // It is absent outside a secure context, and a browser's settings may refuse it.

@@ -21,7 +21,12 @@ void host_publish_frame(const void* description, std::size_t description_size,
 WASM_IMPORT("publishAudio")
 void host_publish_audio(std::uint32_t source_id, double capture_time_ms,
                         const std::uint8_t* payload, std::size_t size);
+WASM_IMPORT("startRead")
+void host_start_read(std::uint32_t id, const char* path, std::uint32_t offset, std::uint32_t size);
+WASM_IMPORT("cancelRead") void host_cancel_read(std::uint32_t id);
+WASM_IMPORT("restartAudio") void host_restart_audio();
 WASM_IMPORT("setStatusNumber") void host_set_status_number(const char* key, double value);
+WASM_IMPORT("setStatusBoolean") void host_set_status_boolean(const char* key, bool value);
 WASM_IMPORT("setStatusText") void host_set_status_text(const char* key, const char* value);
 WASM_IMPORT("addStatusStage") void host_add_status_stage(const char* name, const char* state);
 
@@ -69,7 +74,16 @@ class BrowserTransport final : public Transport {
   Bytes message_;
 };
 
+class BrowserPartReader final : public PartReader {
+ public:
+  void start_read(TimePoint, const PartRead& read) override {
+    host_start_read(read.id, get_part_path(read.part).c_str(), read.offset, read.size);
+  }
+  void cancel_read(ReadId id) override { host_cancel_read(id); }
+};
+
 BrowserTransport transport;
+BrowserPartReader part_reader;
 std::optional<ViewerClient> client;
 
 TimePoint client_time;
@@ -105,6 +119,36 @@ bool start_client(const char* origins, const char* ticket, const char* stage,
   client->start(read_clock());
   return true;
 }
+
+// Instead of startClient, for a static export.
+WASM_EXPORT("startRecording") void start_recording() {
+  client.emplace(transport, ViewerOptions{.part_reader = &part_reader});
+  client->start(read_clock());
+}
+
+// outcome is a ReadOutcome of part_fetcher.ts. Unless it is 0, bytes is the text of the error.
+WASM_EXPORT("handleReadResult")
+void handle_read_result(ReadId id, int outcome, const std::uint8_t* bytes, std::size_t size,
+                        double first_byte_time_ms) {
+  Result<Bytes> result = Bytes(bytes, bytes + size);
+  if (outcome != 0) {
+    result = make_error(outcome == 1 ? ErrorCode::NotFound : ErrorCode::Unavailable,
+                        std::string(bytes, bytes + size));
+  }
+  client->handle_read_result(read_clock(),
+                             {id, std::move(result), to_time_point(first_byte_time_ms)});
+}
+
+WASM_EXPORT("seek") void seek_to(bool is_before_live, double offset_ms) {
+  client->seek_to(read_clock(), {is_before_live ? SeekOrigin::Live : SeekOrigin::ShowStart,
+                                 from_milliseconds(offset_ms)});
+}
+
+WASM_EXPORT("setPaused") void set_paused(bool is_paused) {
+  client->set_paused(read_clock(), is_paused);
+}
+
+WASM_EXPORT("goLive") void return_to_live() { client->return_to_live(read_clock()); }
 
 WASM_EXPORT("handleConnected") void handle_connected(std::uint32_t id) {
   client->handle_connected(read_clock(), id, {});
@@ -147,6 +191,11 @@ void handle_decode_result(bool has_succeeded, double duration_ms) {
 
 // Publishes the audio and starts the decode that are due. Returns when to call handleTimeout.
 WASM_EXPORT("publishMedia") double publish_media(bool can_decode) {
+  static std::pair<std::uint32_t, bool> audio_run;
+  const ViewerStatistics& statistics = client->get_statistics();
+  const std::pair run(statistics.seek_count,
+                      !statistics.is_live && client->get_playout_position(client_time));
+  if (std::exchange(audio_run, run) != run) host_restart_audio();
   while (const auto packet = client->poll_audio_packet()) {
     host_publish_audio(packet->source_id, to_milliseconds(packet->capture_time.time_since_epoch()),
                        packet->payload.data(), packet->payload.size());
@@ -206,6 +255,11 @@ WASM_EXPORT("reportStatus") void report_status() {
   host_set_status_text("refusalCause", client->get_refusal_cause());
   host_set_status_text("resumeToken", client->get_resume_token().c_str());
   host_set_status_number("isLate", statistics.is_late ? 1 : 0);
+  host_set_status_boolean("isLive", statistics.is_live);
+  host_set_status_boolean("canRewind", statistics.can_rewind);
+  host_set_status_boolean("isDelayOffered", statistics.is_delay_offered);
+  host_set_status_number("positionMs", to_milliseconds(statistics.position));
+  host_set_status_number("durationMs", to_milliseconds(statistics.recorded_duration));
   host_set_status_number("receivedSize", static_cast<double>(statistics.received_size));
   host_set_status_number("fullLayerCount", statistics.full_layer_count);
   host_set_status_number("standbyCount", statistics.standby_count);

@@ -14,8 +14,9 @@ VertexBuffer& FrameExchange::acquire_buffer() {
 }
 
 void FrameExchange::publish_frame(const ScheduledFrame& frame) {
-  std::exchange(acquired_slot_, nullptr)->tag = frame.frame_id.capture_time;
-  queue_.push(frame);
+  ScheduledFrame tagged = frame;
+  std::exchange(acquired_slot_, nullptr)->tag = tagged.buffer_tag = ++published_count_;
+  queue_.push(tagged);
 }
 
 const DisplayedFrame* FrameExchange::select_frame(TimePoint now, TimePoint display_time) {
@@ -23,7 +24,7 @@ const DisplayedFrame* FrameExchange::select_frame(TimePoint now, TimePoint displ
   displayed_frame_.is_new = false;
   if (const std::optional<ScheduledFrame> frame = gate_.select_frame(now, display_time - now)) {
     for (Slot& slot : slots_) {
-      ClusterTime expected_tag = frame->frame_id.capture_time;
+      std::uint64_t expected_tag = frame->buffer_tag;
       if (!slot.tag.compare_exchange_strong(expected_tag, in_use_tag)) continue;
       if (displayed_slot_) displayed_slot_->tag = free_tag;
       displayed_slot_ = &slot;

@@ -37,11 +37,11 @@ class FrameExchange {
   static constexpr std::size_t slot_count = DisplayGate::capacity + 3;
   static constexpr std::size_t queue_capacity = 256;
   // Ordered so that acquire_buffer() takes the minimum.
-  static constexpr ClusterTime free_tag = ClusterTime::min();
-  static constexpr ClusterTime in_use_tag = ClusterTime::max();
+  static constexpr std::uint64_t free_tag = 0;
+  static constexpr std::uint64_t in_use_tag = UINT64_MAX;
 
   struct Slot {
-    std::atomic<ClusterTime> tag = free_tag;  // Or the capture time of a published frame.
+    std::atomic<std::uint64_t> tag = free_tag;  // Or the buffer_tag of a published frame.
     VertexBuffer buffer;
   };
 
@@ -49,6 +49,7 @@ class FrameExchange {
   // Holds every decoded frame, even if its buffer was reused: the gate follows the reference chain.
   boost::lockfree::spsc_queue<ScheduledFrame, boost::lockfree::capacity<queue_capacity>> queue_;
   Slot* acquired_slot_ = nullptr;
+  std::uint64_t published_count_ = 0;
 
   DisplayGate gate_;
   Slot* displayed_slot_ = nullptr;

@@ -32,6 +32,13 @@ struct StageRequest {
   std::array<char, max_name_size + 1> stage{};
 };
 
+// The latest call of seek_to() or return_to_live(), in one lock-free word.
+struct SeekRequest {
+  enum Kind : std::uint8_t { None, Seek, ReturnToLive };
+  std::uint64_t kind : 2 = None, origin : 2 = 0, offset_us : 60 = 0;
+};
+enum class PauseRequest : std::uint8_t { None, Pause, Resume };
+
 struct FrameDisplay {
   ClusterTime capture_time;
   Duration age{};
@@ -62,6 +69,20 @@ ViewerOptions expand_show_address(ViewerOptions options, const ResolvedAddresses
   for (const SocketAddress& address : *addresses)
     options.relay_addresses.insert(options.relay_addresses.end() - 1, to_address(address));
   return options;
+}
+
+// For a viewer that contacts no relay.
+Transport& get_null_transport() {
+  class NullTransport final : public Transport {
+    ConnectionId open_connection(TimePoint, const Address&, TransportKind, Role) override {
+      return 0;
+    }
+    void send_message(ConnectionId, std::span<const ByteSpan>) override {}
+    void close_connection(ConnectionId) override {}
+    std::size_t get_queued_size(ConnectionId) const override { return 0; }
+  };
+  static NullTransport transport;
+  return transport;
 }
 
 Status decode_to_buffer(FrameDecoder& decoder, const FrameUnits& frame, const Executor& executor,
@@ -101,8 +122,22 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
                         start_client(expand_show_address(options, addresses));
                       });
     });
-    decode_thread_ = std::thread([this] { decode_loop_.run(); });
-    network_thread_ = std::thread([this] { network_loop_.run(); });
+    run_loops();
+    return {};
+  }
+
+  Status open_recording(const ReaderFactory& create_reader, const SeekTarget& start_position) {
+    auto reader = create_reader([this](PartReadResult result) {
+      network_loop_.post([this, result = std::move(result)](TimePoint now) mutable {
+        client_->handle_read_result(now, std::move(result));
+      });
+    });
+    VOXCAST_RETURN_IF_ERROR(reader);
+    part_reader_ = *std::move(reader);
+    network_loop_.post([this, start_position](TimePoint) {
+      start_client({.start_position = start_position, .part_reader = part_reader_.get()});
+    });
+    run_loops();
     return {};
   }
 
@@ -140,6 +175,18 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     stage_request_.store(request);
   }
 
+  void seek_to(const SeekTarget& target) override {
+    seek_request_ = {SeekRequest::Seek, static_cast<std::uint64_t>(target.origin),
+                     static_cast<std::uint64_t>(target.offset.count())};
+  }
+  void set_paused(bool is_paused) override {
+    pause_request_ = is_paused ? PauseRequest::Pause : PauseRequest::Resume;
+  }
+  void return_to_live() override {
+    pause_request_ = PauseRequest::None;
+    seek_request_ = {SeekRequest::ReturnToLive};
+  }
+
   void set_head_pose(const std::optional<HeadPose>& head_pose) override {
     head_pose_.store(head_pose);
   }
@@ -161,9 +208,14 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   }
 
  private:
+  void run_loops() {
+    decode_thread_ = std::thread([this] { decode_loop_.run(); });
+    network_thread_ = std::thread([this] { network_loop_.run(); });
+  }
+
   void start_client(ViewerOptions options) {
-    client_.emplace(*network_, std::move(options));
-    network_->set_handler(*client_);
+    client_.emplace(network_ ? *network_ : get_null_transport(), std::move(options));
+    if (network_) network_->set_handler(*client_);
     network_loop_.add_state_machine(*client_);
     network_loop_.add_flushable(*this);
     network_loop_.start_periodic_timer(exchange_interval, [this](TimePoint now) {
@@ -205,6 +257,14 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     while (client_->get_statistics().stage_switch_count != request.request_count) {
       client_->switch_stage(now, request.stage.data());
     }
+    const SeekRequest seek = seek_request_.exchange({});
+    if (seek.kind == SeekRequest::ReturnToLive) client_->return_to_live(now);
+    if (seek.kind == SeekRequest::Seek) {
+      client_->seek_to(now, {static_cast<SeekOrigin>(seek.origin),
+                             Duration(static_cast<Duration::rep>(seek.offset_us))});
+    }
+    if (const PauseRequest pause = pause_request_.exchange({}); pause != PauseRequest::None)
+      client_->set_paused(now, pause == PauseRequest::Pause);
     client_->set_head_pose(now, head_pose_.load());
     client_->set_bandwidth_limit(now, bandwidth_limit_mbps_);
     client_->set_max_point_count(max_point_count_);
@@ -215,8 +275,11 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
 
   void decode_audio(TimePoint now) {
     const ViewerState state = client_->get_state();
-    if (client_->get_stage() != audio_stage_ || state == ViewerState::OffAir ||
-        state == ViewerState::Ended) {
+    const ViewerStatistics& statistics = client_->get_statistics();
+    const std::optional<ClusterTime> position = client_->get_playout_position(now);
+    if (std::exchange(audio_seek_count_, statistics.seek_count) != statistics.seek_count ||
+        (!statistics.is_live && !position) || client_->get_stage() != audio_stage_ ||
+        state == ViewerState::OffAir || state == ViewerState::Ended) {
       audio_stage_ = client_->get_stage();
       audio_.clear_packets();
     }
@@ -224,8 +287,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
       client_->set_audio_output_delay(audio_output_delay_.load() + pull_duration);
     }
     while (const auto packet = client_->poll_audio_packet()) audio_.add_packet(*packet);
-    const std::optional<ClusterTime> position = client_->get_playout_position(now);
-    if (!position) return;
+    if (!position) return playout_offset_.store(std::nullopt);
     playout_offset_.store(position->time_since_epoch() - now.time_since_epoch());
     audio_.decode_packets(*position + audio_output_delay_.load());
   }
@@ -252,6 +314,8 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   std::unique_ptr<ClientNetwork> network_;
   std::optional<ViewerClient> client_;
   StageName audio_stage_;
+  std::uint32_t audio_seek_count_ = 0;
+  std::unique_ptr<PartReader> part_reader_;
 
   // Decode thread.
   EventLoop decode_loop_;
@@ -263,6 +327,8 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
   AudioPlayer audio_{make_opus_decoder()};
   AtomicSnapshot<ViewerStatus> status_;
   AtomicSnapshot<StageRequest> stage_request_;
+  std::atomic<SeekRequest> seek_request_{};
+  std::atomic<PauseRequest> pause_request_{};
   AtomicSnapshot<FrameDisplay> last_display_;
   AtomicSnapshot<std::optional<HeadPose>> head_pose_;
   AtomicSnapshot<std::optional<Duration>> playout_offset_;  // Playout position minus local time.
@@ -292,6 +358,13 @@ Result<std::unique_ptr<Viewer>> Viewer::connect(ViewerOptions options,
   options.seed = std::uniform_int_distribution<std::uint64_t>()(device);
   auto viewer = std::make_unique<ThreadedViewer>();
   VOXCAST_RETURN_IF_ERROR(viewer->start_threads(std::move(options), ca_certificate_pem));
+  return std::unique_ptr<Viewer>(std::move(viewer));
+}
+
+Result<std::unique_ptr<Viewer>> Viewer::open(const ReaderFactory& create_reader,
+                                             const SeekTarget& start_position) {
+  auto viewer = std::make_unique<ThreadedViewer>();
+  VOXCAST_RETURN_IF_ERROR(viewer->open_recording(create_reader, start_position));
   return std::unique_ptr<Viewer>(std::move(viewer));
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <span>
 
 #include "client/display_gate.h"
+#include "client/recorded/part_reader.h"
 #include "client/viewer_types.h"
 #include "core/points.h"
 #include "delivery/viewer_report.h"
@@ -38,6 +40,11 @@ class Viewer {
   // Returns before the viewer is admitted. Relays must have a certificate from ca_certificate_pem.
   static Result<std::unique_ptr<Viewer>> connect(ViewerOptions options,
                                                  const std::string& ca_certificate_pem);
+  // Plays a recording instead. The reader may call the handler that it is given on any thread.
+  using ReaderFactory =
+      std::function<Result<std::unique_ptr<PartReader>>(PartReader::ResultHandler)>;
+  static Result<std::unique_ptr<Viewer>> open(const ReaderFactory& create_reader,
+                                              const SeekTarget& start_position = {});
   // Leaves the show.
   virtual ~Viewer() = default;
 
@@ -50,6 +57,10 @@ class Viewer {
 
   // stage has at most max_name_size bytes.
   virtual void switch_stage(std::string_view stage) = 0;
+  // These three are as in ViewerClient. The offset is from 0 to SeekTarget::max_offset_s.
+  virtual void seek_to(const SeekTarget& target) = 0;
+  virtual void set_paused(bool is_paused) = 0;
+  virtual void return_to_live() = 0;
   virtual void set_head_pose(const std::optional<HeadPose>& head_pose) = 0;
   virtual void set_bandwidth_limit(double megabits_per_second) = 0;
   virtual void set_max_point_count(std::uint32_t point_count) = 0;

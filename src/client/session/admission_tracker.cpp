@@ -35,7 +35,8 @@ JoinRequest AdmissionTracker::make_request(bool is_standby, bool requires_ticket
           .allows_redirect = !is_standby && !statistics_.first_response_time,
           .ticket = sends_ticket ? options_.ticket : "",
           .resume_token = sends_ticket ? "" : resume_token_,
-          .viewer_id = Random(options_.seed).derive_stream("viewer_id").draw_bits()};
+          .viewer_id = Random(options_.seed).derive_stream("viewer_id").draw_bits(),
+          .is_time_shifted = is_time_shifted_};
 }
 
 void AdmissionTracker::switch_stage(const StageName& stage) {
@@ -44,6 +45,13 @@ void AdmissionTracker::switch_stage(const StageName& stage) {
   set_last_refusal(std::nullopt);
   clear_refusal();
   check_request_size();
+}
+
+void AdmissionTracker::set_time_shifted(bool is_time_shifted) {
+  is_time_shifted_ = is_time_shifted;
+  if (last_refusal_ != JoinResult::TooFar && confirmation_deadline_ == no_timeout) return;
+  set_last_refusal(std::nullopt);
+  clear_refusal();
 }
 
 void AdmissionTracker::start_attempt(TimePoint now) {

@@ -22,6 +22,8 @@ class AdmissionTracker {
   JoinRequest make_request(bool is_standby, bool requires_ticket) const;
   // Allows an attempt at once, unless the ticket is revoked or in use.
   void switch_stage(const StageName& stage);
+  // Sets JoinRequest::is_time_shifted, and allows an attempt at once after a refusal as TooFar.
+  void set_time_shifted(bool is_time_shifted);
   // Does nothing during an attempt.
   void start_attempt(TimePoint now);
   void handle_admission(TimePoint now, const JoinResponse& response);
@@ -78,6 +80,7 @@ class AdmissionTracker {
   TimePoint confirmation_deadline_ = no_timeout;
   JoinResult unconfirmed_refusal_ = JoinResult::UnknownStage;
   bool is_attempt_running_ = false;
+  bool is_time_shifted_ = false;
   unsigned attempt_count_ = 0;
   int refusal_count_ = 0;  // In this attempt.
 };

@@ -190,6 +190,12 @@ void SessionReconciler::switch_stage(TimePoint now, const StageName& stage) {
   repeat_requests(now);
 }
 
+void SessionReconciler::set_time_shifted(TimePoint now, bool is_time_shifted) {
+  admission_.set_time_shifted(is_time_shifted);
+  if (get_primary()) ranker_.restart_stream(now);
+  repeat_requests(now);
+}
+
 // Call when the stage has changed, which makes earlier refusals obsolete.
 void SessionReconciler::repeat_requests(TimePoint now) {
   RelaySession* primary = get_primary();

@@ -18,6 +18,7 @@ class SessionReconciler {
   void reconcile_sessions(TimePoint now);
   TimePoint get_next_timeout() const;
   void switch_stage(TimePoint now, const StageName& stage);
+  void set_time_shifted(TimePoint now, bool is_time_shifted);
   void close_sessions();
 
   // These may destroy session. handle_frame() takes each new base layer.

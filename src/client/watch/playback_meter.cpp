@@ -12,6 +12,7 @@ void PlaybackMeter::add_frame(TimePoint now, const DisplayedFrame& frame) {
   max_age_ = std::max(max_age_, age);
   max_freeze_ = std::max(max_freeze_, now - last_frame_time_.value_or(now));
   last_frame_time_ = now;
+  capture_time_ = frame.description.frame_id.capture_time;
   layer_count_ = frame.description.layer_count;
   point_count_ = frame.points.size();
 }
@@ -21,6 +22,11 @@ nlohmann::json PlaybackMeter::make_report(TimePoint now, const ViewerStatus& sta
   const double duration_s = to_seconds(std::max(now - start_time_, 1us));
   const auto received_size = static_cast<double>(statistics.received_size - start_received_size_);
   return {{"state", get_viewer_state_name(statistics.state)},
+          {"is_live", statistics.is_live},
+          {"is_delay_offered", statistics.is_delay_offered},
+          {"position_s", to_seconds(statistics.position)},
+          {"recorded_duration_s", to_seconds(statistics.recorded_duration)},
+          {"capture_time_us", capture_time_.time_since_epoch().count()},
           {"stage", status.stage.data()},
           {"stage_state", get_stage_state_name(statistics.stage_state)},
           {"relay", status.relay.data()},
@@ -51,6 +57,7 @@ PlaybackMeter PlaybackMeter::start_next_interval(TimePoint now, const ViewerStat
   PlaybackMeter next(now);
   next.start_received_size_ = status.statistics.received_size;
   next.last_frame_time_ = last_frame_time_;
+  next.capture_time_ = capture_time_;
   return next;
 }
 
@@ -58,15 +65,23 @@ std::string format_playback_report(const nlohmann::json& report) {
   const auto get_text = [&](const char* key) { return report.at(key).get<std::string>(); };
   const auto get_number = [&](const char* key) { return report.at(key).get<double>(); };
   if (get_number("frame_count") == 0) {
-    return fmt::format("{}  {}", get_text("state"),
-                       get_text(get_text("state") == "off_air" ? "stage_state" : "last_error"));
+    return fmt::format("{}  {}{}", get_text("state"),
+                       get_text(get_text("state") == "off_air" ? "stage_state" : "last_error"),
+                       report.at("is_delay_offered") ? "; --rewind 10 plays with a delay" : "");
   }
-  return fmt::format(
-      "{}  {:4.1f} fps  age {:3.0f} ms  layers {:2}/{}  {:6} points  {:4.1f} Mbit/s  {} from {} "
-      "({})",
-      get_text("state"), get_number("frame_rate_hz"), get_number("age_mean_ms"),
-      get_number("layer_count"), get_number("full_layer_count"), get_number("point_count"),
-      get_number("bitrate_mbps"), get_text("stage"), get_text("relay"), get_text("transport"));
+  const std::string timing =
+      report.at("is_live")
+          ? fmt::format("age {:3.0f} ms", get_number("age_mean_ms"))
+          : fmt::format("not live, at {:.0f} of {:.0f} s", get_number("position_s"),
+                        get_number("recorded_duration_s"));
+  const std::string source = get_text("stage").empty()
+                                 ? ""
+                                 : fmt::format("  {} from {} ({})", get_text("stage"),
+                                               get_text("relay"), get_text("transport"));
+  return fmt::format("{}  {:4.1f} fps  {}  layers {:2}/{}  {:6} points  {:4.1f} Mbit/s{}",
+                     get_text("state"), get_number("frame_rate_hz"), timing,
+                     get_number("layer_count"), get_number("full_layer_count"),
+                     get_number("point_count"), get_number("bitrate_mbps"), source);
 }
 
 }  // namespace voxcast

@@ -20,6 +20,7 @@ class PlaybackMeter {
  private:
   TimePoint start_time_;
   std::uint64_t start_received_size_ = 0;
+  ClusterTime capture_time_;  // Of the last frame.
   std::optional<TimePoint> last_frame_time_;
   std::int64_t frame_count_ = 0;
   Duration age_sum_{};

@@ -1,10 +1,12 @@
 #include "client/watch/watch_session.h"
 
+#include <functional>
 #include <thread>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "client/watch/file_part_reader.h"
 #include "client/watch/playback_meter.h"
 #include "core/audio_packet.h"
 #include "formats/ply.h"
@@ -69,6 +71,7 @@ class WatchSession {
     }
     const ViewerState state = status.statistics.state;
     return state != ViewerState::Denied && state != ViewerState::Ended &&
+           state != ViewerState::NoRecording &&
            (options_.duration_s == 0 || to_seconds(now - start_time_) < options_.duration_s);
   }
 
@@ -82,6 +85,8 @@ class WatchSession {
     const std::string last_error = status.last_error.data();
     if (status.statistics.state == ViewerState::Denied)
       return make_error(ErrorCode::PermissionDenied, last_error);
+    if (status.statistics.state == ViewerState::NoRecording)
+      return make_error(ErrorCode::NotFound, last_error);
     if (frame_) return save_frame(options_, *frame_);
     return make_error(ErrorCode::Unavailable,
                       fmt::format("no frame was displayed; the state is {}{}{}",
@@ -104,7 +109,11 @@ class WatchSession {
 
 Status run_watch_session(const WatchOptions& options, const std::atomic<bool>& is_stop_requested) {
   TimePoint tick_time = get_monotonic_time();
-  const auto viewer = Viewer::connect(options.viewer, options.ca_certificate_pem);
+  const auto viewer =
+      options.recording_path.empty()
+          ? Viewer::connect(options.viewer, options.ca_certificate_pem)
+          : Viewer::open(std::bind_front(FilePartReader::open, options.recording_path),
+                         options.viewer.start_position.value_or(SeekTarget{}));
   VOXCAST_RETURN_IF_ERROR(viewer);
   (*viewer)->set_bandwidth_limit(options.bandwidth_limit_mbps);
   (*viewer)->set_max_point_count(options.max_point_count);

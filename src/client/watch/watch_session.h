@@ -12,6 +12,7 @@ namespace voxcast {
 struct WatchOptions {
   ViewerOptions viewer;
   std::string ca_certificate_pem;
+  std::string recording_path;             // If set, it is played instead of a relay's show.
   double bandwidth_limit_mbps = 0;        // 0: none.
   std::uint32_t max_point_count = 0;      // 0: no limit.
   std::uint32_t decode_thread_count = 0;  // 0: the default.
@@ -24,7 +25,7 @@ struct WatchOptions {
 };
 
 // Plays a show on a virtual 100 Hz display, and prints one line a second and a summary to standard
-// output. Fails if the viewer is denied or displays no frame.
+// output. Fails if the viewer is denied, lacks the recording or displays no frame.
 Status run_watch_session(const WatchOptions& options, const std::atomic<bool>& is_stop_requested);
 
 }  // namespace voxcast

@@ -59,10 +59,11 @@ const SliceChoice& SliceSelector::update_choice(const SliceOffer& offer, const H
   return get_choice();
 }
 
-void SliceSelector::update_choice(const TileOffer& offer, const Resources& base_costs,
-                                  const std::optional<HeadPose>& pose, const SliceLimits& limits) {
+void SliceSelector::update_choice(std::span<const TileOffer::Entry* const> tiles, bool covers_stage,
+                                  const Resources& base_costs, const std::optional<HeadPose>& pose,
+                                  const SliceLimits& limits) {
   start_frame(limits, base_costs);
-  for (const TileOffer::Entry* tile : offer.get_active_tiles()) {
+  for (const TileOffer::Entry* tile : tiles) {
     if (tile->slices.get_rungs().empty()) continue;
     active_streams_.push_back(&attach_offer(tile->box.id, tile->slices));
     trunk_size_ += tile->slices.get_trunk_size(Form::Key);
@@ -77,7 +78,7 @@ void SliceSelector::update_choice(const TileOffer& offer, const Resources& base_
     distance_weight_sum_ += sum_values(stream->weights.distance_weights, stream->get_slice_count());
   }
   // A gap between the tiles counts as one more of them.
-  if (!offer.covers_stage()) area_sum_ += area_sum_ / active_streams_.size();
+  if (!covers_stage) area_sum_ += area_sum_ / active_streams_.size();
   const bool has_history = std::ranges::any_of(active_streams_, &Stream::has_history);
   for (Stream* stream : active_streams_) {
     assign_shares(*stream);

@@ -27,7 +27,12 @@ class SliceSelector {
                                    const SliceLimits& limits);
   // base_costs are those of the base layer.
   void update_choice(const TileOffer& offer, const Resources& base_costs,
-                     const std::optional<HeadPose>& pose, const SliceLimits& limits);
+                     const std::optional<HeadPose>& pose, const SliceLimits& limits) {
+    update_choice(offer.get_active_tiles(), offer.covers_stage(), base_costs, pose, limits);
+  }
+  void update_choice(std::span<const TileOffer::Entry* const> tiles, bool covers_stage,
+                     const Resources& base_costs, const std::optional<HeadPose>& pose,
+                     const SliceLimits& limits);
   // Fits a tile's choice to its offer, which has changed since update_choice() or was not active
   // then. New slices are chosen at the prices of the others. tile.slices has rungs.
   void refresh_tile(const TileOffer::Entry& tile);

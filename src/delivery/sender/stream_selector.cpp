@@ -1,6 +1,7 @@
 #include "delivery/sender/stream_selector.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -216,6 +217,27 @@ int StreamSelector::count_layers(const SliceChoice& choice) const {
   const std::span options = std::span(choice.options).first(get_slice_count());
   const std::size_t top_index = std::ranges::max(options, {}, &SliceOption::rung_index).rung_index;
   return offer->get_rungs()[std::min(top_index, offer->get_rungs().size() - 1)].layer_index + 1;
+}
+
+DecodedSlices list_slices(const SliceOffer& offer, const SliceChoice& choice, int layer_count) {
+  const std::span<const SliceOffer::Rung> rungs = offer.get_rungs();
+  int top_index = 0;
+  while (top_index + 1 < std::ssize(rungs) && rungs[top_index + 1].layer_index < layer_count)
+    ++top_index;
+  std::array<SliceMask, max_layer_count> rung_slices{};
+  for (int slice = 0; slice < offer.get_layout().slice_count; ++slice)
+    rung_slices[std::min<int>(choice.options[slice].rung_index, top_index)] |= get_slice_bit(slice);
+  DecodedSlices slices{};
+  const int trunk_index = rungs.front().layer_index;
+  for (int index = 0; index <= top_index; ++index) {
+    const SliceOffer::Rung& rung = rungs[index];
+    for (LayerMask mask = get_rung_layers(rung.layer_index, rung.role); mask != 0;
+         mask &= mask - 1) {
+      const int layer_index = std::countr_zero(mask);
+      slices[layer_index] |= layer_index > trunk_index ? rung_slices[index] : index == 0;
+    }
+  }
+  return slices;
 }
 
 }  // namespace voxcast

@@ -43,6 +43,10 @@ struct SliceChoice {
   float loss = 0;           // See SliceWeights.
 };
 
+// Returns the units of choice. A slice whose rung is not among the first layer_count layers gets
+// the highest one that is.
+DecodedSlices list_slices(const SliceOffer& offer, const SliceChoice& choice, int layer_count);
+
 // The part of a SliceSelector for one stream, a tile or a whole stage. Given the prices of the
 // resources, it needs no other stream.
 struct StreamSelector {

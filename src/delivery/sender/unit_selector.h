@@ -15,10 +15,6 @@ void add_base_units(const StoredFrame& frame, auto& units) {
   }
 }
 
-// Returns the units of choice. A slice whose rung is not among the first layer_count layers gets
-// the highest one that is.
-DecodedSlices list_slices(const SliceOffer& offer, const SliceChoice& choice, int layer_count);
-
 inline Form get_chosen_form(const SliceChoice& choice, const EncodedLayer& layer, int slice_index) {
   return layer.slices.size() > 1 ? choice.options[slice_index].form : choice.trunk_form;
 }

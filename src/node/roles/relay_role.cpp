@@ -4,6 +4,7 @@
 #include "config/credential_directory.h"
 #include "config/web_exposure.h"
 #include "node/roles/relay_list_route.h"
+#include "node/roles/relay_rewind.h"
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
 #include "node/roles/threaded_relay.h"
@@ -88,9 +89,12 @@ Status run_relay_role(RoleHost& host) {
   VOXCAST_RETURN_IF_ERROR(serve_browsers(process.get_network(), process.get_node()));
   serve_relay_list(host);
   ViewingUploadHost viewings(host);
+  const auto rewind = RelayRewind::start(process);
+  VOXCAST_RETURN_IF_ERROR(rewind);
+  RelayOptions options = make_relay_options(host, viewings);
+  options.part_cache = &(*rewind)->get_cache();
   ThreadedRelay relay(process.get_loop(), process.get_network(),
-                      host.get_connectivity().get_transport(), **verifier,
-                      make_relay_options(host, viewings));
+                      host.get_connectivity().get_transport(), **verifier, options);
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));
   RelayNode& node = relay.get_node();
   const TimePoint membership_deadline = get_monotonic_time() + membership_timeout;
@@ -104,6 +108,9 @@ Status run_relay_role(RoleHost& host) {
       [&](TimePoint now) {
         const RelayStatus status = node.get_status();
         nlohmann::json description = describe_relay(status);
+        const PartCacheStatus cache = (*rewind)->get_cache().get_status();
+        description["rewind_cache_bytes"] = cache.size;
+        description["rewind_fetches_total"] = cache.fetched_part_count;
         viewings.add_status(description);
         description["egress_limit_mbps"] = process.get_node().relay.egress_mbps;
         if (!status.has_started || (!host.is_membership_confirmed() && now < membership_deadline))

@@ -67,6 +67,9 @@ class PlayoutProcessor extends AudioWorkletProcessor {
             payload.length,
           );
         }
+        case "restartPlayout":
+          this.playoutOffsetMs = undefined;
+          return core.exports.clearAudio();
         case "clearPackets":
           return core.exports.clearAudio();
         case "setPlayoutOffset":

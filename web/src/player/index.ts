@@ -1,5 +1,5 @@
 /** The public interface of the voxcast-player package. */
-export { joinShow, type ShowOptions } from "./join_show";
+export { joinShow, playRecording, type RecordingOptions, type ShowOptions } from "./join_show";
 export { PlayerError, type PlayerErrorCause } from "./player_error";
 export type { FrameReport, Player, PlayerEvents, PlayerStatus } from "./player";
 export type { StageState, ViewerState } from "../messages";

@@ -11,6 +11,8 @@ import { PlayerError } from "./player_error";
 
 /** Leaves only the base layer and audio, which flow under any limit. */
 const HIDDEN_PAGE_LIMIT_MBPS = 0.001;
+/** SeekTarget::max_offset_s of the C++ client. */
+const MAX_SEEK_OFFSET_S = 1e9;
 
 export type PlayerStatus = Omit<ClientStatus, "resumeToken" | "playoutOffsetMs">;
 
@@ -22,7 +24,7 @@ export interface FrameReport {
 }
 
 export interface PlayerEvents extends THREE.Object3DEventMap {
-  /** The state, the stage, the stage's state, the list of stages or the last error has changed. */
+  /** state, stage, stageState, stages, lastError or a flag of the status has changed. */
   statechange: { status: PlayerStatus };
   /** Ten times a second. */
   status: { status: PlayerStatus };
@@ -33,7 +35,13 @@ export interface PlayerEvents extends THREE.Object3DEventMap {
 
 function serializeState(status: PlayerStatus): string {
   const { state, stage, stageState, stages, lastError, isLate } = status;
-  return JSON.stringify([state, stage, stageState, stages, lastError, isLate]);
+  const playback = [status.isLive, status.canRewind, status.isDelayOffered];
+  return JSON.stringify([state, stage, stageState, stages, lastError, isLate, playback]);
+}
+
+function convertSeekOffset(seconds: number): number {
+  if (seconds >= 0 && seconds <= MAX_SEEK_OFFSET_S) return 1000 * seconds;
+  throw new RangeError(`seconds ${seconds} is not from 0 to ${MAX_SEEK_OFFSET_S}`);
 }
 
 /**
@@ -130,6 +138,30 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     this.clearMedia();
   }
 
+  /** Leaves the live show, and plays its recording from this long after its start. */
+  seek(seconds: number): void {
+    this.postCommand({ type: "seek", isBeforeLive: false, offsetMs: convertSeekOffset(seconds) });
+  }
+
+  /** The same from this long ago, or this long before the end of a show that has ended. */
+  rewind(seconds: number): void {
+    this.postCommand({ type: "seek", isBeforeLive: true, offsetMs: convertSeekOffset(seconds) });
+  }
+
+  /** A live viewer leaves the live show, and play() continues from the recording. */
+  pause(): void {
+    this.postCommand({ type: "setPaused", isPaused: true });
+  }
+
+  play(): void {
+    this.postCommand({ type: "setPaused", isPaused: false });
+  }
+
+  /** Ends a pause too. It does nothing in a static export. */
+  goLive(): void {
+    this.postCommand({ type: "goLive" });
+  }
+
   /** 0 removes the limit. */
   setBandwidthLimit(megabitsPerSecond: number): void {
     this.bandwidthLimitMbps = megabitsPerSecond;
@@ -185,7 +217,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
       if (status.playoutOffsetMs !== undefined) this.audio.setPlayoutOffset(status.playoutOffsetMs);
       this.postCommand({ type: "setAudioOutputDelay", delayMs: this.audio.getOutputDelayMs() });
     }
-    if (["off_air", "ended", "denied"].includes(status.state)) this.clearMedia();
+    if (["off_air", "ended", "denied", "no_recording"].includes(status.state)) this.clearMedia();
     this.needsHeadPose = true;
     // Polled, since the events of a WebXR session and of the document come in any order.
     this.sendBandwidthLimit();

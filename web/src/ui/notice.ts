@@ -1,4 +1,4 @@
-import { PlayerError, type PlayerStatus, type StageState, type ViewerState } from "../player";
+import { PlayerError, type PlayerStatus, type ViewerState } from "../player";
 import { getElement } from "./elements";
 
 export interface Notice {
@@ -23,7 +23,12 @@ export function describeStatus(status: PlayerStatus): Notice {
     return { state, title: "The picture arrives too late", text: formatSentence(lastError) };
   switch (state) {
     case "playing":
+    case "paused":
       return { state, title: "", text: "" };
+    case "buffering":
+      return { state, title: "Loading", text: lastError && formatSentence(lastError) };
+    case "no_recording":
+      return { state, title: "No recording", text: formatSentence(lastError) };
     case "connecting":
       return { state, title: "Connecting", text: relay ? "Waiting for the stage." : "" };
     case "full":
@@ -89,8 +94,8 @@ export function showNotice({ state, title, text }: Notice): void {
 }
 
 /** Crew also get a picture while the stage is off air. */
-export function showStageState(stageState: StageState): void {
+export function showStageState({ stageState, isLive }: PlayerStatus): void {
   const labels = { live: "Live", hold: "On hold", rehearsal: "Rehearsal", ended: "Ended" };
-  setText("stage-state", labels[stageState]);
-  getElement("stage-state", HTMLElement).classList.toggle("live", stageState === "live");
+  setText("stage-state", isLive ? labels[stageState] : "Not live");
+  getElement("stage-state", HTMLElement).classList.toggle("live", isLive && stageState === "live");
 }

@@ -11,6 +11,7 @@ import type {
 } from "../messages";
 import { ConnectionSet, type ConnectionHandler } from "./connection_set";
 import { DecoderPool } from "./decoder_pool";
+import { PartFetcher, type ReadResult } from "./part_fetcher";
 
 const STATUS_INTERVAL_MS = 100;
 /** Exceeds the display gate's capacity. A page that stops running gets no further frames. */
@@ -45,6 +46,16 @@ export class ClientDriver implements ConnectionHandler {
       case "switchStage":
         this.core.exports.switchStage(...this.core.writeTexts(command.stage));
         this.postAudio({ type: "clearPackets" });
+        break;
+      case "seek":
+        this.core.exports.seek(command.isBeforeLive, command.offsetMs);
+        break;
+      case "setPaused":
+        this.core.exports.setPaused(command.isPaused);
+        queueMicrotask(() => this.publishStatus());
+        break;
+      case "goLive":
+        this.core.exports.goLive();
         break;
       case "setBandwidthLimit":
         this.core.exports.setBandwidthLimit(command.megabitsPerSecond);
@@ -105,6 +116,10 @@ export class ClientDriver implements ConnectionHandler {
     const readText = (pointer: number): string => this.core.readText(pointer);
     this.connections = new ConnectionSet(this, new URL(origin).protocol, peerPort);
     this.decoders = await DecoderPool.create(module, command.decoderPorts);
+    const { recordingUrl } = command;
+    const parts = new PartFetcher(recordingUrl ?? origin, readClockMs, (result) =>
+      this.handleReadResult(result),
+    );
     this.core = await CoreModule.instantiate(module, {
       readClock: readClockMs,
       openConnection: (id, address, isDatagram, claim, claimSize, key, keySize) =>
@@ -123,6 +138,13 @@ export class ClientDriver implements ConnectionHandler {
         const payload = this.core.viewBytes(pointer, size).slice();
         this.postAudio({ type: "addPacket", sourceId, captureTimeMs, payload });
       },
+      startRead: (id, path, offset, size) => parts.startRead(id, readText(path), offset, size),
+      cancelRead: (id) => parts.cancelRead(id),
+      restartAudio: () => {
+        this.postAudio({ type: "restartPlayout" });
+        queueMicrotask(() => this.publishStatus());
+      },
+      setStatusBoolean: (key, value) => Reflect.set(this.status, readText(key), value === 1),
       setStatusNumber: (key, value) => Reflect.set(this.status, readText(key), value),
       setStatusText: (key, value) => Reflect.set(this.status, readText(key), readText(value)),
       addStatusStage: (name, state) =>
@@ -130,11 +152,21 @@ export class ClientDriver implements ConnectionHandler {
     });
     const origins = [origin, ...command.relayOrigins].join(" ");
     const texts = this.core.writeTexts(origins, ticket, stage, command.resumeToken ?? "");
-    if (!this.core.exports.startClient(...texts, Math.random() * 2 ** 53, peerPort !== undefined)) {
+    if (recordingUrl !== undefined) {
+      this.core.exports.startRecording();
+    } else if (
+      !this.core.exports.startClient(...texts, Math.random() * 2 ** 53, peerPort !== undefined)
+    ) {
       throw new Error(`origin ${origin} is not an HTTP or HTTPS origin`);
     }
     this.core.exports.setDisplayLead(DISPLAY_LEAD_MS);
     setInterval(() => this.publishStatus(), STATUS_INTERVAL_MS);
+  }
+
+  private handleReadResult({ id, outcome, bytes, firstByteTimeMs }: ReadResult): void {
+    const pointer = this.core.writeBytes(bytes);
+    this.core.exports.handleReadResult(id, outcome, pointer, bytes.length, firstByteTimeMs);
+    this.publishMedia();
   }
 
   private publishMedia(): void {
