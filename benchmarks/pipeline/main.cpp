@@ -20,6 +20,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeltaMeasurement, voxel_count, fusion_ms, enc
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpeedMeasurement, render_ms, fusion_ms, pipeline_ms, base_p50_ms,
                                    base_p99_ms, last_p50_ms, last_p99_ms, complete_fps,
                                    top_point_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TileMeasurement, voxel_count, cell_count, sample_ratio, whole_ms,
+                                   tiles_ms, largest_tile_ms, cpu_ratio, rig_crop_ms, layout_ms,
+                                   key_byte_ratio, delta_byte_ratio, error_ratio, seam_error_ratio,
+                                   seam_percent)
 
 namespace {
 
@@ -36,6 +40,10 @@ const std::map<std::string, SceneSegment> scene_segments = {
     {"crowd", {.motion = Motion::Dance, .performer_count = 8, .point_multiplier = 3.3}},
     {"choir", {.motion = Motion::Dance, .performer_count = 11, .point_multiplier = 3.6}},
     {"band", {.performer_count = 6, .point_multiplier = 4.8, .set_area_m2 = 18}},
+    {"ensemble",
+     {.motion = Motion::Dance, .performer_count = 14, .lighting = Lighting::MovingSpotlights}},
+    {"quintet",
+     {.motion = Motion::Dance, .performer_count = 5, .lighting = Lighting::MovingSpotlights}},
     {"finale", {.motion = Motion::SpinWithCloth, .performer_count = 2, .particle_fraction = 0.4}}};
 
 struct BenchmarkOptions {
@@ -43,6 +51,7 @@ struct BenchmarkOptions {
   std::vector<std::string> scene_names = {"static", "sway", "walk", "dance", "trio", "confetti"};
   SceneDescription scene;
   CameraSetup cameras;
+  TileSetup tiles;
   int frame_count = 60;
   int thread_count = 4;
   int layer_limit = max_layer_count;
@@ -69,6 +78,11 @@ Json measure_scene(const BenchmarkOptions& options, const std::string& name) {
   const SceneGenerator scene(description);
   if (options.measurement == "speed") {
     return measure_speed(scene, options.frame_count, options.thread_count, options.layer_limit);
+  }
+  if (options.measurement == "tiles") {
+    TileSetup setup = options.tiles;
+    setup.layer_limit = options.layer_limit;
+    return measure_tiles(scene, setup, options.frame_count);
   }
   if (options.measurement == "delta")
     return measure_deltas(scene, options.frame_count, options.layer_limit, options.has_all_deltas);
@@ -104,9 +118,9 @@ int run_benchmark(int argument_count, char** arguments) {
   CLI::App app("Measures fusion and encoding on generated scenes with sensor noise");
   app.option_defaults()->always_capture_default();
   app.add_option("measurement", options.measurement,
-                 "Size and error; time; or the gain of delta forms")
+                 "Size and error; time; the gain of delta forms; or the cost of tiles")
       ->required()
-      ->check(CLI::IsMember({"rate", "speed", "delta"}));
+      ->check(CLI::IsMember({"rate", "speed", "delta", "tiles"}));
   app.add_option("--scenes", options.scene_names)->check(CLI::IsMember(scene_segments));
   app.add_option("--seed", options.scene.seed);
   app.add_option("--points", options.scene.points_per_frame)->check(CLI::PositiveNumber);
@@ -124,6 +138,11 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_option("--baseline", options.baseline_path, "Another version's output of rate --json")
       ->check(CLI::ExistingFile);
   app.add_flag("--all-deltas", options.has_all_deltas, "delta only");
+  app.add_option("--tiles", options.tiles.tile_count, "tiles only")
+      ->check(CLI::Range(1, max_tile_count - 1));
+  app.add_option("--voxel-size-mm", options.tiles.voxel_size_mm, "tiles only")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--key-only", options.tiles.key_only, "tiles only");
   app.add_option("--volume", options.scene.volume_m, "Width, depth and height in meters");
   app.add_flag("--json", options.prints_json);
   CLI11_PARSE(app, argument_count, arguments);

@@ -51,4 +51,23 @@ struct SpeedMeasurement {
 SpeedMeasurement measure_speed(const SceneGenerator& scene, int frame_count, int thread_count,
                                int layer_limit);
 
+struct TileSetup {
+  int tile_count = 8;
+  double voxel_size_mm = 2;
+  int layer_limit = 0;
+  bool key_only = false;
+};
+
+// Tiles against one untiled frame. Times are CPU time per frame; sizes and errors are those of the
+// 16 mm rung. The errors are those of the last frame.
+struct TileMeasurement {
+  double voxel_count = 0, cell_count = 0, sample_ratio = 0;
+  double whole_ms = 0, tiles_ms = 0, largest_tile_ms = 0, cpu_ratio = 0;
+  double rig_crop_ms = 0, layout_ms = 0;
+  double key_byte_ratio = 0, delta_byte_ratio = 0;
+  double error_ratio = 0, seam_error_ratio = 0, seam_percent = 0;
+};
+
+TileMeasurement measure_tiles(const SceneGenerator& scene, const TileSetup& setup, int frame_count);
+
 }  // namespace voxcast

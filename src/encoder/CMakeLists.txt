@@ -1,2 +1,2 @@
 voxcast_add_module(encoder PUBLIC voxcast_backbone voxcast_rig voxcast_fusion
-                   PRIVATE voxcast_runtime TEST voxcast_relay voxcast_scenario)
+                   PRIVATE Boost::headers voxcast_runtime TEST voxcast_relay voxcast_scenario)

@@ -1,7 +1,8 @@
 #include "encoder/capture_encoder.h"
 
 #include <algorithm>
-#include <cmath>
+
+#include "encoder/tiles/floor_cells.h"
 
 namespace voxcast {
 namespace {
@@ -19,12 +20,6 @@ std::size_t compute_base_layer_cap(const StageRecord& stage) {
   };
   const double ratio = get_frame_budget(stage) / get_frame_budget({});
   return std::max(min_base_layer_cap, static_cast<std::size_t>(ratio * default_base_layer_cap));
-}
-
-// Smaller voxels add layers at the top, and leave the lower rungs as they are with 4 mm voxels.
-int compute_cell_level(const StageRecord& stage) {
-  constexpr double max_cell_size_m = 0.07;  // Larger cells lack base quality.
-  return std::clamp(static_cast<int>(std::log2(max_cell_size_m / stage.voxel_size_m)), 4, 15);
 }
 
 // A setting that this release cannot apply must not stop the stage.

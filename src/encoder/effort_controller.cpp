@@ -36,8 +36,9 @@ constexpr EffortLevel effort_levels[] = {
     // P5 is checked at 15 frames a second, and P3 at 5.5.
     {.max_delay = 100ms, .samples_per_base_point = 10, .max_frame_rate_hz = 18},
     {.max_delay = 100ms, .samples_per_base_point = 10, .max_frame_rate_hz = 10}};
-constexpr int last_complete_level = 1, last_fused_level = 3, base_only_level = 5,
-              fewest_samples_level = 11, max_level = std::size(effort_levels) - 1;
+constexpr int last_complete_level = 1, last_fused_level = max_common_effort_level - 1,
+              base_only_level = 5, tiled_base_level = 10, fewest_samples_level = 11,
+              max_level = std::size(effort_levels) - 1;
 // Lets the sample count grow within a few frames when an empty stage fills.
 constexpr std::uint32_t min_base_point_count = 400;
 
@@ -68,7 +69,32 @@ constexpr int mean_delay_frame_count = 8;
 
 }  // namespace
 
+// journal/tile-planning.md has the measurements.
+double get_relative_cost(int level) {
+  constexpr double costs[] = {1, 0.9, 0.7, 0.6, 0.15};
+  return costs[std::min<std::size_t>(level, std::size(costs) - 1)];
+}
+
 EffortController::EffortController() : backoffs_(max_level + 1) {}
+
+void EffortController::restrict_to_base_layer() {
+  min_level_ = tiled_base_level;
+  restore_effort();
+}
+
+void EffortController::set_min_level(int level) {
+  const int previous_level = std::exchange(min_level_, std::min(level, max_common_effort_level));
+  if (min_level_ < previous_level && level_ == previous_level) return restore_effort();
+  level_ = std::max(level_, min_level_);
+}
+
+void EffortController::restore_effort() {
+  level_ = min_level_;
+  backoffs_.assign(max_level + 1, {});
+  pending_frames_.clear();
+  overload_duration_ = {};
+  retry_end_time_ = TimePoint::min();
+}
 
 bool EffortController::omits_layers() const { return level_ > last_complete_level; }
 
@@ -159,7 +185,7 @@ void EffortController::record_delay(TimePoint now, Duration socket_delay, Durati
 
   if (overload_duration_ >= max_overload_duration || (delay > max_delay && now < retry_end_time_)) {
     lower_effort(now, socket_delay, delay);
-  } else if (level_ > 0 && now >= next_raise_time_) {
+  } else if (level_ > min_level_ && now >= next_raise_time_) {
     try_raise_effort(now);
   }
 }

@@ -9,6 +9,12 @@
 
 namespace voxcast {
 
+// Level 0 is the full effort. This is the first without fusion, and the last with any fine layer.
+inline constexpr int max_common_effort_level = 4;
+
+// Returns about how much of the full effort's time a frame takes at level.
+double get_relative_cost(int level);
+
 // Chooses the highest effort at which a stage's frames do not queue. A frame's delay is the time
 // that its images waited in the sockets plus its time in the pipeline. A delay that stays above the
 // limit without falling lowers the effort, and the level that failed is tried again after an
@@ -17,6 +23,16 @@ class EffortController {
  public:
   EffortController();
 
+  // For a stage with tiles: encodes only the base layer from now on, from subsampled images.
+  void restrict_to_base_layer();
+  bool is_restricted() const { return min_level_ > max_common_effort_level; }
+  // For a tile: its effort stays at or below level, at most max_common_effort_level.
+  void set_min_level(int level);
+  // Returns to the highest effort that is allowed, and forgets the failures so far.
+  void restore_effort();
+
+  int get_level() const { return level_; }
+  bool is_overloaded() const { return level_ > min_level_; }
   bool has_full_effort() const { return level_ == 0; }
   // False at the level that omits only the delta forms.
   bool omits_layers() const;
@@ -51,7 +67,8 @@ class EffortController {
   void try_raise_effort(TimePoint now);
   bool has_failed_recently(TimePoint now) const;
 
-  int level_ = 0;                  // 0 is the full effort.
+  int level_ = 0;
+  int min_level_ = 0;
   std::vector<Backoff> backoffs_;  // By level.
   std::map<ClusterTime, PendingFrame> pending_frames_;
   ClusterTime expired_capture_time_ =

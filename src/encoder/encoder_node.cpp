@@ -47,7 +47,9 @@ EncoderNode::EncoderNode(Transport& transport, EncoderNodeOptions options,
       options_(std::move(options)),
       make_pipeline_(std::move(make_pipeline)),
       timebase_(transport, options_.name, options_.timebase),
-      publisher_(transport, *this, roots_per_region) {}
+      publisher_(transport, *this, roots_per_region),
+      tiles_(transport, timebase_, options_.name, make_pipeline_,
+             std::bind_front(&EncoderNode::apply_tile_plan, this)) {}
 
 void EncoderNode::set_membership(TimePoint now, const Membership& membership) {
   membership_ = membership;
@@ -58,13 +60,17 @@ void EncoderNode::set_membership(TimePoint now, const Membership& membership) {
   has_archive_node_ = std::ranges::count(membership.nodes, Role::Archive, &NodeRecord::role) > 0;
   std::erase_if(running_stages_, [&](const auto& entry) {
     const StageRecord* record = find_stage(membership, entry.first);
-    return record == nullptr || !has_same_settings(*record, entry.second.record);
+    const bool is_outdated = record == nullptr || !has_same_settings(*record, entry.second.record);
+    if (is_outdated) tiles_.stop_base(entry.first);
+    return is_outdated;
   });
+  tiles_.set_membership(now, membership);
   for (auto& [name, stage] : running_stages_) stage.rigs->set_membership(now, membership);
   next_update_time_ = now;
 }
 
 void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLayer layer) {
+  if (layer->tile_id != 0) return publish_tile_layer(now, name, std::move(layer));
   const auto match = running_stages_.find(name);
   if (match == running_stages_.end()) return;
   RunningStage& stage = match->second;
@@ -77,6 +83,12 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
     stage.idle_time = now + from_seconds(idle_frame_count / stage.record.frame_rate_hz);
     stage.status.frame_age = cluster_now - capture_time;
     ++stage.status.frame_count;
+  }
+  // This tells subscribers that the detail is in tiles, rather than omitted.
+  if (stage.effort_controller.is_restricted() && layer->layer_count == 1) {
+    EncodedLayer only_layer = *layer;
+    only_layer.full_layer_count = 1;
+    layer = std::make_shared<const EncodedLayer>(std::move(only_layer));
   }
   timing_log_.record_layer(cluster_now, name, *layer);
   SharedLayer live_layer = layer;
@@ -92,6 +104,14 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
   spool_media(now, name, capture_time, std::move(layer));
 }
 
+void EncoderNode::publish_tile_layer(TimePoint now, const StageName& name, SharedLayer layer) {
+  const ClusterTime capture_time = layer->frame_id.capture_time;
+  if (!tiles_.record_tile_layer(now, name, *layer) || !accept_capture_time(now, capture_time))
+    return;
+  publisher_.publish_layer(now, timebase_.get_cluster_time(now), name, layer);
+  spool_media(now, name, capture_time, std::move(layer));
+}
+
 void EncoderNode::publish_audio(TimePoint now, const StageName& name, AudioPacket packet) {
   if (!running_stages_.contains(name) || !accept_capture_time(now, packet.capture_time)) return;
   publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, packet);
@@ -101,13 +121,15 @@ void EncoderNode::publish_audio(TimePoint now, const StageName& name, AudioPacke
 void EncoderNode::start_drain(TimePoint) {
   is_draining_ = true;
   publisher_.start_drain();
+  tiles_.start_drain();
 }
 
 EncoderNodeStatus EncoderNode::get_status() const {
   EncoderNodeStatus status{.is_synchronized = timebase_.is_synchronized(),
                            .is_draining = is_draining_,
                            .rejected_timestamp_count = rejected_timestamp_count_,
-                           .unexpected_request_count = unexpected_request_count_};
+                           .unexpected_request_count = unexpected_request_count_,
+                           .tile = tiles_.find_worker_status()};
   for (const auto& [name, stage] : running_stages_) {
     EncoderStageStatus& entry = status.stages.emplace_back(stage.status);
     entry.name = name;
@@ -116,6 +138,7 @@ EncoderNodeStatus EncoderNode::get_status() const {
     entry.max_sample_count = stage.effort_controller.get_image_limits().max_sample_count;
     entry.subscribers = publisher_.get_subscribers(name);
     entry.rigs = stage.rigs->get_status();
+    entry.tiles = tiles_.find_stage_status(name);
   }
   return status;
 }
@@ -125,6 +148,7 @@ void EncoderNode::handle_connected(TimePoint now, ConnectionId connection, const
   if (peer.role == Role::Viewer) transport_.close_connection(connection);
   for (auto& [name, stage] : running_stages_) stage.rigs->handle_connected(now, connection, peer);
   rig_probes_.handle_connected(now, connection, peer);
+  tiles_.handle_connected(now, connection, peer);
   publisher_.handle_connected(connection, peer);
 }
 
@@ -134,6 +158,7 @@ void EncoderNode::handle_message(TimePoint now, ConnectionId connection, ByteSpa
     if (stage.rigs->handle_message(now, connection, message)) return;
   }
   if (rig_probes_.handle_message(now, connection, message)) return;
+  if (tiles_.handle_message(now, connection, message)) return;
   unexpected_request_count_ += may_request_keyframe(get_message_type(message));
   publisher_.handle_message(now, connection, message);
 }
@@ -142,6 +167,7 @@ void EncoderNode::handle_closed(TimePoint now, ConnectionId connection, const Er
   if (timebase_.handle_closed(now, connection)) return;
   for (auto& [name, stage] : running_stages_) stage.rigs->handle_closed(now, connection);
   rig_probes_.handle_closed(now, connection);
+  tiles_.handle_closed(now, connection);
   publisher_.handle_closed(now, connection);
 }
 
@@ -149,9 +175,11 @@ void EncoderNode::handle_timeout(TimePoint now) {
   timebase_.handle_timeout(now);
   publisher_.handle_timeout(now);
   rig_probes_.handle_timeout(now);
+  tiles_.handle_timeout(now);
   if (now >= next_update_time_) {
     if (!timebase_.is_synchronized() || now > last_update_time_ + max_update_delay)
       responsive_time_ = now;
+    tiles_.record_timer_delay(now - next_update_time_);
     last_update_time_ = now;
     next_update_time_ = now + update_interval;
     for (const StageRecord& record : membership_.stages) update_stage(now, record);
@@ -162,8 +190,9 @@ void EncoderNode::handle_timeout(TimePoint now) {
 }
 
 TimePoint EncoderNode::get_next_timeout() const {
-  TimePoint timeout = std::min({next_update_time_, timebase_.get_next_timeout(),
-                                publisher_.get_next_timeout(), rig_probes_.get_next_timeout()});
+  TimePoint timeout =
+      std::min({next_update_time_, timebase_.get_next_timeout(), publisher_.get_next_timeout(),
+                rig_probes_.get_next_timeout(), tiles_.get_next_timeout()});
   for (const auto& [name, stage] : running_stages_) {
     timeout = std::min(timeout, stage.rigs->get_next_timeout());
   }
@@ -245,7 +274,10 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
     stage.effort_controller.check_backlog(now, stage.rigs->get_socket_delay());
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
     stage.is_only_recording = now >= stage.stop_time && may_be_only_recorder(stage);
-    if (now >= stage.stop_time && !stage.is_only_recording) running_stages_.erase(match);
+    if (now >= stage.stop_time && !stage.is_only_recording) {
+      tiles_.stop_base(name);
+      running_stages_.erase(match);
+    }
   }
   publisher_.set_missing_rigs(name, missing_rigs);
   publisher_.set_rig_contact(name, rig_contact);
@@ -255,6 +287,7 @@ void EncoderNode::update_stage(TimePoint now, const StageRecord& record) {
 
 void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
   RunningStage& stage = running_stages_.try_emplace(record.name, record).first->second;
+  tiles_.start_base(now, record, [&stage] { return stage.pipeline->list_cells(); });
   stage.pipeline = make_pipeline_(record);
   record_wait_for_command(now, record);
   const auto handle_frame = [this, &stage](TimePoint now, CapturedFrame frame) {
@@ -271,7 +304,17 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
           .handle_frame = handle_frame,
           .handle_audio = handle_audio,
           .handle_image = std::bind_front(&StagePipeline::prepare_image, stage.pipeline.get())});
+  if (stage.effort_controller.is_restricted())
+    stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
   stage.rigs->set_membership(now, membership_);
+}
+
+void EncoderNode::apply_tile_plan(TimePoint now, const TilePlan& plan) {
+  EffortController& effort_controller = running_stages_.at(plan.stage).effort_controller;
+  if (plan.has_boxes() && !effort_controller.is_restricted())
+    effort_controller.restrict_to_base_layer();
+  if (!plan.has_boxes() && effort_controller.is_restricted()) effort_controller = {};
+  publisher_.set_tile_plan(now, plan);
 }
 
 // Nothing is lost while a running encoder has yet to get the command that starts a show.
@@ -293,7 +336,13 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
                               : get_layer_limit(publisher_.get_demand(stage.record.name));
   const FrameParameters parameters =
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
-  stage.status.reduced_frame_count += stage.effort_controller.omits_layers();
+  const EffortController& effort = stage.effort_controller;
+  stage.status.reduced_frame_count += effort.omits_layers() && !effort.is_restricted();
+  const bool needs_layers =
+      publisher_.get_demand(stage.record.name) == SubscriptionLevel::AllLayers ||
+      spool_needs_all_layers(stage.record.name);
+  tiles_.record_base_frame(now, stage.record.name, frame.capture_time,
+                           needs_layers && !effort.is_restricted() ? effort.get_level() : 0);
   const ClusterTime cluster_now = timebase_.get_cluster_time(now);
   timing_log_.record_match(cluster_now, stage.record.name, frame.capture_time,
                            cluster_now - (now - frame.send_time) - frame.capture_time);

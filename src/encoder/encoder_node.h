@@ -10,24 +10,12 @@
 #include "delivery/sample_window.h"
 #include "encoder/effort_controller.h"
 #include "encoder/rig_probes.h"
+#include "encoder/stage_pipeline.h"
+#include "encoder/tiles/tile_coordinator.h"
 #include "rig/rig_subscriber.h"
 #include "timing/frame_timing_log.h"
 
 namespace voxcast {
-
-// Turns one running stage's captures into layers, which it passes to EncoderNode::publish_layer()
-// on the node's thread. Each instance has a new random stream_id. It is destroyed when the stage
-// stops.
-class StagePipeline {
- public:
-  virtual ~StagePipeline() = default;
-  // Allows work on an image before its frame is complete.
-  virtual void prepare_image(const RigImage& /*image*/) {}
-  virtual void submit_frame(CapturedFrame frame, const FrameParameters& parameters) = 0;
-  virtual std::map<NodeName, RigCorrection> get_proposed_corrections() const { return {}; }
-};
-
-using StagePipelineFactory = std::function<std::unique_ptr<StagePipeline>(const StageRecord&)>;
 
 // What a node encodes of a stage while no subscriber needs its fine layers.
 enum class StandbyLayers : std::uint8_t {
@@ -57,6 +45,7 @@ struct EncoderStageStatus {
   std::uint64_t reduced_frame_count = 0;  // Started with fewer layers, for lack of CPU.
   std::vector<DownstreamStatus> subscribers;
   std::vector<RigStatus> rigs;
+  std::optional<TiledStageStatus> tiles;
 };
 
 struct EncoderNodeStatus {
@@ -65,10 +54,13 @@ struct EncoderNodeStatus {
   std::uint64_t rejected_timestamp_count = 0;  // Layers and audio packets: future or expired.
   std::uint64_t unexpected_request_count = 0;  // See may_request_keyframe().
   std::vector<EncoderStageStatus> stages;      // The running stages, sorted by name.
+  std::optional<TileWorkerStatus> tile;
 };
 
 // One member of the encoder pool. It runs the stages assigned to it and those that subscribers
 // request: for each, it subscribes to the rigs, feeds a StagePipeline and publishes its layers.
+// A stage that is too large for that keeps only its base layer here, and gets tiles on the encoders
+// that run no stage.
 class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listener {
  public:
   EncoderNode(Transport& transport, EncoderNodeOptions options, StagePipelineFactory make_pipeline);
@@ -80,13 +72,14 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   void publish_audio(TimePoint now, const StageName& name, AudioPacket packet);
   // Call when a pipeline has fused the images of a frame.
   void record_fusion(TimePoint now, const StageName& name, ClusterTime capture_time) {
-    timing_log_.record_fusion(timebase_.get_cluster_time(now), name, capture_time);
+    if (running_stages_.contains(name))
+      timing_log_.record_fusion(timebase_.get_cluster_time(now), name, capture_time);
   }
 
   // Asks subscribers to move, and keeps serving until they have.
   void start_drain(TimePoint now);
   // Stays false while a subscriber has nowhere else to go, so the host also needs a timeout.
-  bool is_drained() const { return is_draining_ && !publisher_.has_demand(); }
+  bool is_drained() const { return is_draining_ && !publisher_.has_demand() && !tiles_.has_tile(); }
   EncoderNodeStatus get_status() const;
   const Timebase& get_timebase() const { return timebase_; }
   const FrameTimingLog& get_timing_log() const { return timing_log_; }
@@ -124,6 +117,8 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   void update_stage(TimePoint now, const StageRecord& record);
   void start_stage(TimePoint now, const StageRecord& record);
   void record_wait_for_command(TimePoint now, const StageRecord& record);
+  void apply_tile_plan(TimePoint now, const TilePlan& plan);
+  void publish_tile_layer(TimePoint now, const StageName& name, SharedLayer layer);
   void submit_frame(TimePoint now, RunningStage& stage, CapturedFrame frame);
   bool accept_capture_time(TimePoint now, ClusterTime capture_time);
   void spool_media(TimePoint now, const StageName& name, ClusterTime capture_time,
@@ -135,6 +130,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
   Timebase timebase_;
   BackbonePublisher publisher_;
   RigProbes rig_probes_{transport_, timebase_};
+  TileCoordinator tiles_;
   FrameTimingLog timing_log_;
   Membership membership_;
   std::vector<StageName> assigned_stages_;

@@ -80,7 +80,8 @@ constexpr bool may_request_keyframe(MessageType type) {
   using enum MessageType;
   return type != SubscribeRequest && type != MediaFeedback && type != TimebaseRequest &&
          type != TimebaseResponse && type != LogRequest && type != LogPage && type != LogStatus &&
-         type != FrameRequest && type != TimeServiceRequest && type != TimeServiceResponse;
+         type != FrameRequest && type != TimeServiceRequest && type != TimeServiceResponse &&
+         type != TilePlan && type != TileReport;
 }
 
 constexpr bool is_media_message(MessageType type) {

@@ -35,7 +35,7 @@ struct TileAssignment {
 };
 
 // From a base encoder to the tile encoders and to its subscribers. Of two plans, the one with the
-// higher number is in force. The boxes cover the stage. A plan without tiles means that the base
+// higher number is in force. The boxes cover the stage. A plan without boxes means that the base
 // encoders publish all layers themselves, as they do before the first plan.
 struct TilePlan {
   static constexpr MessageType type = MessageType::TilePlan;
@@ -43,6 +43,9 @@ struct TilePlan {
   // The plan applies to the frames captured from then on. It increases with each plan.
   ClusterTime first_capture_time;
   std::vector<TileAssignment> tiles;
+  NodeName planner = {};
+  std::uint8_t needed_encoder_count = 0;  // Without spares. The pool may have fewer.
+  std::uint8_t min_effort_level = 0;      // Above 0 if it has too few. See EffortController.
 
   // Returns the codec's Tile::plan_number.
   std::uint64_t get_number() const {
@@ -53,9 +56,55 @@ struct TilePlan {
     const auto match = std::ranges::find(tiles, encoder, &TileAssignment::encoder);
     return match == tiles.end() ? nullptr : &*match;
   }
+  const TileAssignment* find_first_box() const {
+    const auto match = std::ranges::find_if(tiles, [](const auto& tile) { return !!tile.box; });
+    return match == tiles.end() ? nullptr : &*match;
+  }
+  bool has_boxes() const { return find_first_box() != nullptr; }
+  // Returns the listed encoders, plus added_count, as a percentage of needed_encoder_count.
+  std::uint32_t get_supply_percent(int added_count) const {
+    return 100 * (std::ssize(tiles) + added_count) / std::max<int>(needed_encoder_count, 1);
+  }
   bool operator==(const TilePlan&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.stage, self.first_capture_time, self.tiles);
+    return std::tie(self.stage, self.first_capture_time, self.tiles, self.planner,
+                    self.needed_encoder_count, self.min_effort_level);
+  }
+};
+
+struct TileFrameReport {
+  ClusterTime capture_time;
+  Duration age{};       // At its last layer.
+  Duration duration{};  // From its last image to its last layer.
+  // That without the wait for earlier frames, and scaled to the full effort. 0 without fusion.
+  Duration full_work_duration{};
+  std::uint32_t cell_count = 0;
+  bool is_complete = false;  // It has every layer.
+  static auto get_fields(auto& self) {
+    return std::tie(self.capture_time, self.age, self.duration, self.full_work_duration,
+                    self.cell_count, self.is_complete);
+  }
+};
+
+// From any encoder to the base encoders of a stage: in answer to each TilePlan, and after each
+// frame of a tile.
+struct TileReport {
+  static constexpr MessageType type = MessageType::TileReport;
+  StageName stage;
+  ClusterTime plan_time;       // The first_capture_time of the newest plan that the sender knows.
+  Duration planner_silence{};  // Since that plan's planner last sent it a plan.
+  bool is_available = false;   // It can take or keep a tile of this stage.
+  Duration timer_delay{};      // By which its event loop has lately been late, on average.
+  // It has a tile of another stage, which it leaves for a plan with at most this supply.
+  std::uint32_t max_supply_percent = 0;
+  std::uint8_t tile_id = 0;       // 0 unless it runs a tile of this stage, as a spare too.
+  std::uint32_t image_count = 0;  // Of its last frame; 0 if that is not recent.
+  Duration relay_silence{};       // Since a relay last sent a request or feedback, or frames began.
+  std::optional<TileFrameReport> frame = {};  // The last one that it finished.
+  static auto get_fields(auto& self) {
+    return std::tie(self.stage, self.plan_time, self.planner_silence, self.is_available,
+                    self.timer_delay, self.max_supply_percent, self.tile_id, self.image_count,
+                    self.relay_silence, self.frame);
   }
 };
 

@@ -23,6 +23,8 @@ struct CapturedFrame {
   bool is_subsampled = false;  // Most images have only enough samples for the base layer.
   std::vector<ImageCalibration> calibrations;  // One per image, or none.
   TimePoint send_time = {};  // When the slowest rig sent its image, on the local clock.
+  // The ImageCrop::start_time of each image that a rig has cropped.
+  std::vector<ClusterTime> crop_times = {};
 };
 
 }  // namespace voxcast

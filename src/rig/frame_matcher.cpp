@@ -32,7 +32,8 @@ FrameMatcher::FrameMatcher(double frame_rate_hz, Duration max_rig_wait)
     : frame_interval_(from_seconds(1 / frame_rate_hz)), max_rig_wait_(max_rig_wait) {}
 
 bool FrameMatcher::add_image(TimePoint now, const NodeName& rig_name, ClusterTime capture_time,
-                             RigImage image, TimePoint send_time) {
+                             RigImage image, TimePoint send_time,
+                             std::optional<ClusterTime> crop_time) {
   const bool is_skipped = is_between_frames(rig_name, capture_time);
   if (find_exposure(capture_time) == nullptr) {
     recent_exposures_.push_back({capture_time, is_skipped});
@@ -52,8 +53,8 @@ bool FrameMatcher::add_image(TimePoint now, const NodeName& rig_name, ClusterTim
     rig.record_frame(now + max_rig_wait_ / hysteresis_divisor <= deadline);
   }
   if (frame == nullptr) return false;
-  frame->images.try_emplace(
-      rig_name, TimedImage{capture_time, rig.camera_interval, std::move(image), send_time});
+  frame->images.try_emplace(rig_name, TimedImage{capture_time, rig.camera_interval,
+                                                 std::move(image), send_time, crop_time});
   if (has_quorum(*frame)) {
     frame->timing.deadline = std::min(frame->timing.deadline, now + max_rig_wait_);
   }
@@ -190,6 +191,7 @@ CapturedFrame FrameMatcher::take_oldest_frame() {
     frame.rig_names.push_back(name);
     frame.images.push_back(std::move(timed_image.image));
     capture_times.push_back(timed_image.capture_time);
+    if (timed_image.crop_time) frame.crop_times.push_back(*timed_image.crop_time);
     frame.send_time = capture_times.size() == 1 ? timed_image.send_time
                                                 : std::max(frame.send_time, timed_image.send_time);
   }

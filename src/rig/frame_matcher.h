@@ -22,7 +22,7 @@ class FrameMatcher {
   // Returns false, and drops the image, if its frame was already completed. Of a camera that
   // is faster than the stage, only the image nearest to each frame is used.
   bool add_image(TimePoint now, const NodeName& rig_name, ClusterTime capture_time, RigImage image,
-                 TimePoint send_time = {});
+                 TimePoint send_time = {}, std::optional<ClusterTime> crop_time = {});
   // Tells whether add_image() would skip the image, since its camera has one nearer to the frame.
   bool is_between_frames(const NodeName& rig_name, ClusterTime capture_time) const;
   // Stops waiting for a dead rig.
@@ -40,6 +40,7 @@ class FrameMatcher {
     Duration camera_interval;
     RigImage image;
     TimePoint send_time;
+    std::optional<ClusterTime> crop_time;
   };
   // The first image of an exposure decides for all genlocked cameras whether it is used.
   struct Exposure {

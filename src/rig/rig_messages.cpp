@@ -1,5 +1,7 @@
 #include "rig/rig_messages.h"
 
+#include <algorithm>
+
 #include "core/byte_reader.h"
 #include "core/byte_writer.h"
 
@@ -37,6 +39,11 @@ Bytes make_rig_subscribe_message(const RigSubscribeMessage& fields) {
   writer.write<std::uint32_t>(fields.fallback_sample_count);
   writer.write<std::int64_t>(fields.lease_duration.count());
   write_correction(writer, fields.proposed_correction);
+  for (const auto& [start_time, area] : fields.crops) {
+    writer.write<std::int64_t>(start_time.time_since_epoch().count());
+    for (const float edge_m : {area.min_m[0], area.min_m[1], area.max_m[0], area.max_m[1]})
+      writer.write<float>(edge_m);
+  }
   return message;
 }
 
@@ -45,6 +52,8 @@ Bytes make_rig_heartbeat_message(const RigHeartbeat& heartbeat) {
   message.push_back(heartbeat.precedes_subsampled_image);
   ByteWriter writer(message);
   write_correction(writer, heartbeat.correction);
+  if (heartbeat.crop_time)
+    writer.write<std::int64_t>(heartbeat.crop_time->time_since_epoch().count());
   return message;
 }
 
@@ -67,17 +76,27 @@ std::optional<RigSubscribeMessage> parse_rig_subscribe_message(ByteSpan message)
   const auto fallback_sample_count = reader.read<std::uint32_t>();
   const Duration lease_duration = read_timestamp(reader);
   const RigCorrection correction = read_correction(reader);
-  if (reader.has_failed()) return std::nullopt;
+  std::vector<ImageCrop> crops;
+  while (!reader.has_failed() && reader.get_remaining_size() > 0 &&
+         crops.size() < max_image_crop_count) {
+    auto& [start_time, area] = crops.emplace_back();
+    start_time = ClusterTime(read_timestamp(reader));
+    for (float* edge_m : {&area.min_m[0], &area.min_m[1], &area.max_m[0], &area.max_m[1]})
+      *edge_m = reader.read<float>();
+  }
+  if (!reader.is_complete() || !std::ranges::is_sorted(crops, {}, &ImageCrop::start_time))
+    return std::nullopt;
   return RigSubscribeMessage{
       {max_sample_count, max_frame_rate_hz, frame_time, fallback_sample_count, lease_duration},
-      correction};
+      correction,
+      std::move(crops)};
 }
 
 std::optional<RigHeartbeat> parse_rig_heartbeat_message(ByteSpan message) {
   ByteReader reader(message);
   const TimePoint send_time(read_timed_header(reader));
-  const RigHeartbeat heartbeat{send_time, reader.read<std::uint8_t>() != 0,
-                               read_correction(reader)};
+  RigHeartbeat heartbeat{send_time, reader.read<std::uint8_t>() != 0, read_correction(reader)};
+  if (reader.get_remaining_size() > 0) heartbeat.crop_time = ClusterTime(read_timestamp(reader));
   if (reader.has_failed()) return std::nullopt;
   return heartbeat;
 }

@@ -5,6 +5,7 @@
 #include "calibration/rig_correction.h"
 #include "core/audio_packet.h"
 #include "protocol/message_type.h"
+#include "rig/image_cropping.h"
 #include "rig/image_subsampling.h"
 
 // The messages between a rig and an encoder, over WebSocket. Numbers are little-endian.
@@ -12,9 +13,11 @@
 //   RigSubscribe  encoder to rig; the ImageLimits: uint32 max_sample_count, uint16
 //                 max_frame_rate_hz, int64 frame_time in microseconds, uint32
 //                 fallback_sample_count, int64 lease_duration in microseconds. A repeat replaces
-//                 them. Then the RigCorrection that the encoder proposes
+//                 them. Then the RigCorrection that the encoder proposes. For a tile, each
+//                 ImageCrop follows: int64 start_time in microseconds, and four floats
 //   RigHeartbeat  int64 send time in microseconds, on the rig's monotonic clock; uint8 1 if the
-//                 image that follows is subsampled; the rig's RigCorrection. It precedes each
+//                 image that follows is subsampled; the rig's RigCorrection; if that image is
+//                 cropped, the int64 start_time of its ImageCrop. It precedes each
 //                 image, and also shows that a rig whose camera delivers nothing is reachable
 //   RigImage      int64 capture time in microseconds, serialized image
 //   RigAudio      int64 capture time in microseconds, uint32 source_id, Opus packet
@@ -26,10 +29,13 @@ struct RigHeartbeat {
   TimePoint send_time;
   bool precedes_subsampled_image = false;
   RigCorrection correction;
+  std::optional<ClusterTime> crop_time = {};
 };
 
 struct RigSubscribeMessage : ImageLimits {
   RigCorrection proposed_correction;
+  // Sorted by start_time. With any, the rig sends no audio, and the sample counts limit the crop.
+  std::vector<ImageCrop> crops = {};
 };
 
 struct RigImageMessage {

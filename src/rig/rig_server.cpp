@@ -17,17 +17,6 @@ constexpr Duration max_audio_backlog = 10 * audio_packet_duration;
 // A single failed read stays in the status this long, so that whoever polls it raises an alarm.
 constexpr Duration source_error_duration = 10s;
 
-// Returns nothing if the serialized image has at most max_sample_count samples.
-std::optional<Bytes> limit_sample_count(ByteSpan serialized_image, std::uint32_t max_sample_count) {
-  // A sample takes several bytes, so a small image needs no parsing.
-  if (serialized_image.size() <= max_sample_count) return std::nullopt;
-  const Result<RigImage> image = parse_rig_image(serialized_image);
-  if (!image || image->depths.size() <= max_sample_count) return std::nullopt;
-  Bytes result;
-  serialize_rig_image(subsample_rig_image(*image, max_sample_count), result);
-  return result;
-}
-
 }  // namespace
 
 RigServer::RigServer(Transport& transport, RigServerOptions options)
@@ -124,7 +113,7 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
     const std::optional<RigSubscribeMessage> request = parse_rig_subscribe_message(message);
     if (!request) return;
     if (!subscribers_.contains(connection)) next_heartbeat_time_ = now;
-    subscribers_[connection] = {*request, now};
+    subscribers_[connection] = {*request, now, request->crops};
     corrector_.adopt_correction(request->proposed_correction);
   }
 }
@@ -221,23 +210,64 @@ ByteSpan RigServer::serialize_image(const RigImage& image) {
 void RigServer::send_image(TimePoint now, ClusterTime capture_time, ByteSpan image) {
   ++status_.image_count;
   image_queue_limit_ = std::max(min_queue_limit, image.size());
-  const Bytes header = make_rig_image_header(capture_time);
+  std::optional<RigImage> parsed_image;
+  const auto parse_image = [&]() -> const RigImage& {
+    if (!parsed_image) {
+      Result<RigImage> result = parse_rig_image(image);
+      parsed_image = result ? *std::move(result) : RigImage();
+    }
+    return *parsed_image;
+  };
+  const auto send_part = [&](ConnectionId connection, const RigImage& part,
+                             std::optional<ClusterTime> crop_time) {
+    const std::uint32_t max_sample_count = subscribers_[connection].get_max_sample_count(now);
+    const bool is_subsampled = part.depths.size() > max_sample_count;
+    part_buffer_.clear();
+    if (is_subsampled)
+      serialize_rig_image(subsample_rig_image(part, max_sample_count), part_buffer_);
+    if (!is_subsampled) serialize_rig_image(part, part_buffer_);
+    const std::size_t queue_limit =
+        crop_time ? std::max(min_queue_limit, part_buffer_.size()) : image_queue_limit_;
+    if (admit_message(connection, part_buffer_.size(), queue_limit))
+      send_image_message(now, connection, capture_time, part_buffer_, is_subsampled, crop_time);
+  };
+
+  std::vector<std::pair<ConnectionId, ClusterTime>> crop_times;
+  std::vector<FloorArea> areas;
   for (const auto& [connection, subscriber] : subscribers_) {
-    const ImageLimits& limits = subscriber.limits;
-    if (is_frame_skipped(limits, frame_rate_hz_, capture_time)) continue;
-    if (!admit_message(connection, image.size(), image_queue_limit_)) continue;
-    if (const auto update = encoder_connections_[connection].update_offset(get_capture_offset(now)))
-      send_control_message(transport_, connection, *update);
-    const std::optional<Bytes> subsample =
-        limit_sample_count(image, now - subscriber.request_time < limits.lease_duration
-                                      ? limits.max_sample_count
-                                      : limits.fallback_sample_count);
-    const std::array<ByteSpan, 2> parts = {header, subsample ? *subsample : image};
-    transport_.send_bytes(connection, make_rig_heartbeat_message({now, subsample.has_value(),
-                                                                  corrector_.get_correction()}));
-    transport_.send_message(connection, parts);
+    if (is_frame_skipped(subscriber.limits, frame_rate_hz_, capture_time)) continue;
+    const std::uint32_t max_sample_count = subscriber.get_max_sample_count(now);
+    if (!subscriber.crops.empty()) {
+      const ImageCrop& crop = select_crop(subscriber.crops, capture_time);
+      crop_times.emplace_back(connection, crop.start_time);
+      areas.push_back(crop.area);
+      continue;
+    }
+    // A sample takes several bytes, so a small image needs no parsing.
+    if (image.size() > max_sample_count && parse_image().depths.size() > max_sample_count) {
+      send_part(connection, parse_image(), std::nullopt);
+    } else if (admit_message(connection, image.size(), image_queue_limit_)) {
+      send_image_message(now, connection, capture_time, image, false, std::nullopt);
+    }
+  }
+  if (!areas.empty()) {
+    const std::span<const RigImage> parts = cropper_.crop_image(parse_image(), areas);
+    for (std::size_t index = 0; index < parts.size(); ++index)
+      send_part(crop_times[index].first, parts[index], crop_times[index].second);
   }
   if (!subscribers_.empty()) next_heartbeat_time_ = now + max_rig_heartbeat_interval;
+}
+
+void RigServer::send_image_message(TimePoint now, ConnectionId connection, ClusterTime capture_time,
+                                   ByteSpan image, bool is_subsampled,
+                                   std::optional<ClusterTime> crop_time) {
+  if (const auto update = encoder_connections_[connection].update_offset(get_capture_offset(now)))
+    send_control_message(transport_, connection, *update);
+  transport_.send_bytes(
+      connection,
+      make_rig_heartbeat_message({now, is_subsampled, corrector_.get_correction(), crop_time}));
+  const Bytes header = make_rig_image_header(capture_time);
+  transport_.send_message(connection, std::array<ByteSpan, 2>{header, image});
 }
 
 void RigServer::send_to_subscribers(ByteSpan header, ByteSpan body) {
@@ -245,6 +275,7 @@ void RigServer::send_to_subscribers(ByteSpan header, ByteSpan body) {
   // Images alone can fill a socket to twice their limit, which must not cost any audio.
   const std::size_t queue_limit = 2 * image_queue_limit_ + min_queue_limit;
   for (const auto& [connection, subscriber] : subscribers_) {
+    if (get_message_type(header) == MessageType::RigAudio && !subscriber.crops.empty()) continue;
     if (admit_message(connection, body.size(), queue_limit))
       transport_.send_message(connection, parts);
   }

@@ -13,6 +13,7 @@
 #include "protocol/capture_clock.h"
 #include "protocol/node_messages.h"
 #include "rig/image_corrector.h"
+#include "rig/image_cropping.h"
 #include "rig/image_source.h"
 #include "rig/image_subsampling.h"
 
@@ -77,6 +78,12 @@ class RigServer : public ConnectionHandler {
   struct Subscriber {
     ImageLimits limits;
     TimePoint request_time;
+    std::vector<ImageCrop> crops;
+
+    std::uint32_t get_max_sample_count(TimePoint now) const {
+      return now - request_time < limits.lease_duration ? limits.max_sample_count
+                                                        : limits.fallback_sample_count;
+    }
   };
 
   std::optional<Duration> get_capture_offset(TimePoint now) const;
@@ -90,6 +97,8 @@ class RigServer : public ConnectionHandler {
   RigImage correct_image(RigImage image) const;
   ByteSpan serialize_image(const RigImage& image);
   void send_image(TimePoint now, ClusterTime capture_time, ByteSpan image);
+  void send_image_message(TimePoint now, ConnectionId connection, ClusterTime capture_time,
+                          ByteSpan image, bool is_subsampled, std::optional<ClusterTime> crop_time);
   void send_to_subscribers(ByteSpan header, ByteSpan body);
   // Returns false, and counts a skipped message, if the connection's socket is full.
   bool admit_message(ConnectionId connection, std::size_t body_size, std::size_t queue_limit);
@@ -108,7 +117,8 @@ class RigServer : public ConnectionHandler {
   std::optional<ClusterTime> next_audio_time_;
   TimePoint next_read_time_ = no_timeout;
   TimePoint next_heartbeat_time_ = no_timeout;
-  Bytes image_buffer_;
+  ImageCropper cropper_;
+  Bytes image_buffer_, part_buffer_;
   std::size_t image_queue_limit_ = 0;  // For the last image.
   bool is_draining_ = false;
   RigServerStatus status_;

@@ -57,6 +57,7 @@ void RigSubscriber::set_membership(TimePoint now, const Membership& membership) 
   std::vector<Subscription> previous = std::exchange(subscriptions_, {});
   for (const NodeRecord& node : membership.nodes) {
     if (node.role != Role::Rig || node.stage != options_.stage) continue;
+    if (!crops_.empty() && !node.has_images) continue;
     const auto existing = std::ranges::find(previous, node, &Subscription::rig);
     if (existing != previous.end()) {
       subscriptions_.push_back(std::move(*existing));
@@ -97,6 +98,13 @@ void RigSubscriber::limit_images(TimePoint now, ImageLimits limits) {
   image_limits_ = limits;
   image_limits_.frame_time = matcher_.get_frame_time();
   lease_renewal_time_ = now + lease_renewal_interval;
+  for (const Subscription& subscription : subscriptions_) {
+    if (subscription.connection != 0) send_subscribe_message(now, subscription);
+  }
+}
+
+void RigSubscriber::set_crops(TimePoint now, std::vector<ImageCrop> crops) {
+  crops_ = std::move(crops);
   for (const Subscription& subscription : subscriptions_) {
     if (subscription.connection != 0) send_subscribe_message(now, subscription);
   }
@@ -261,8 +269,9 @@ void RigSubscriber::send_subscribe_message(TimePoint now, const Subscription& su
   ImageLimits limits = image_limits_;
   limits.lease_duration =
       subscription.delay_estimator.get_arrival_time() + max_unread_duration - now;
-  transport_.send_bytes(subscription.connection,
-                        make_rig_subscribe_message({limits, subscription.proposed_correction}));
+  transport_.send_bytes(
+      subscription.connection,
+      make_rig_subscribe_message({limits, subscription.proposed_correction, crops_}));
 }
 
 void RigSubscriber::send_clock_request(TimePoint now, Subscription& subscription) {
@@ -288,6 +297,7 @@ void RigSubscriber::handle_heartbeat(TimePoint now, Subscription& subscription, 
   const std::optional<RigHeartbeat> heartbeat = parse_rig_heartbeat_message(message);
   if (!heartbeat) return;
   subscription.is_next_image_subsampled = heartbeat->precedes_subsampled_image;
+  subscription.next_image_crop_time = heartbeat->crop_time;
   const std::optional<OffsetRange> rig_offset = subscription.capture_clock.get_sender_offset(now);
   subscription.next_image_send_time =
       rig_offset ? heartbeat->send_time - (rig_offset->min + rig_offset->max) / 2 : now;
@@ -351,7 +361,7 @@ void RigSubscriber::handle_image(TimePoint now, Subscription& subscription, Byte
   status.sample_count = image->depths.size();
   options_.handle_image(*image);
   if (matcher_.add_image(now, status.name, fields->capture_time, *std::move(image),
-                         subscription.next_image_send_time)) {
+                         subscription.next_image_send_time, subscription.next_image_crop_time)) {
     subscription.contribution_expiry_time = now + 2 * max_frame_age;
     record_capture_bound(now, subscription, fields->capture_time);
   } else {

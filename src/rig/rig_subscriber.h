@@ -71,6 +71,8 @@ class RigSubscriber : public StateMachine {
   // The sample counts of limits are those of all rigs together, and its times are ignored. Call
   // this at least every 50 ms, since it also renews the lease on full images.
   void limit_images(TimePoint now, ImageLimits limits);
+  // Asks for only the samples of a tile, and no audio. Call this before set_membership() too.
+  void set_crops(TimePoint now, std::vector<ImageCrop> crops);
   // Returns how long the latest image waited to be read, beyond the network's delay: the median
   // over the rigs, or more while images are limited. Unlike the age of an image, it does not depend
   // on the camera.
@@ -97,6 +99,7 @@ class RigSubscriber : public StateMachine {
     TimePoint fault_expiry_time;  // Until then, status.health keeps a Late or ClockAhead value.
     SocketDelayEstimator delay_estimator;  // Of heartbeats.
     bool is_next_image_subsampled = false;
+    std::optional<ClusterTime> next_image_crop_time;
     TimePoint next_image_send_time;                         // On the local clock.
     ClusterTime last_subsampled_time = ClusterTime::min();  // The capture time of such an image.
     CameraTiming timing;
@@ -143,8 +146,9 @@ class RigSubscriber : public StateMachine {
   const Timebase& timebase_;
   RigSubscriberOptions options_;
   FrameMatcher matcher_;
-  std::vector<Subscription> subscriptions_;    // Sorted by rig name.
-  ImageLimits image_limits_;                   // Of each rig.
+  std::vector<Subscription> subscriptions_;  // Sorted by rig name.
+  ImageLimits image_limits_;                 // Of each rig.
+  std::vector<ImageCrop> crops_;
   std::deque<AcceptedImage> accepted_images_;  // By arrival.
   TimePoint lease_renewal_time_ = TimePoint::min();
   Duration socket_delay_{};

@@ -6,6 +6,7 @@
 #include "protocol/node_messages.h"
 #include "protocol/outbound_messages.h"
 #include "protocol/seat_messages.h"
+#include "protocol/tile_messages.h"
 
 namespace voxcast {
 namespace {
@@ -50,7 +51,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
                     ForwardedResponse, OutboundNodeList, AddressedRequest, SignedPayload>(
       {data, size});
-  check_round_trips<FrameNotice, FrameRequest, TileEncoderList>({data, size});
+  check_round_trips<FrameNotice, FrameRequest, TileEncoderList, TilePlan, TileReport>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

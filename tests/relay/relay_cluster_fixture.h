@@ -49,7 +49,7 @@ class RelayClusterFixture : public testing::Test {
     } else {
       encoders[name] = std::make_unique<EncoderNode>(
           host, EncoderNodeOptions{.name = name, .timebase = timebase, .spool = spool},
-          [](const StageRecord&) { return std::make_unique<NullPipeline>(); });
+          std::bind_front(make_pipeline, name));
       attach_handler(name, *encoders[name]);
       generate_frames(name, stream_ids_[name] = ++run_count_);
     }
@@ -172,6 +172,8 @@ class RelayClusterFixture : public testing::Test {
   std::map<NodeName, std::unique_ptr<LogReplica>> logs;
   bool are_logs_current = true;    // As if each node had reached a control node at its start.
   MediaRecorder* spool = nullptr;  // Of every encoder.
+  std::function<std::unique_ptr<StagePipeline>(const NodeName&, const StageRecord&)> make_pipeline =
+      [](const NodeName&, const StageRecord&) { return std::make_unique<NullPipeline>(); };
   std::map<NodeName, std::unique_ptr<EncoderNode>> encoders;
   std::map<NodeName, std::unique_ptr<RelayNode>> relays;
   std::vector<std::unique_ptr<TestViewer>> viewers;

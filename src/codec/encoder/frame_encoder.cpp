@@ -90,7 +90,8 @@ class FrameEncoder::Implementation {
     const SourceTree& source = frame.source_builder.build_tree(
         voxels, get_tile_box(parameters.tile), std::max(options_.cell_level, min_cell_level),
         options_.max_base_layer_size, options_.parallel_for);
-    const LadderParameters ladder = choose_ladder_parameters(source, options_, ladder_);
+    const LadderParameters ladder =
+        choose_ladder_parameters(source, options_, ladder_, parameters.tile.has_value());
     const int cell_level = ladder.cell_level;
     const bool has_reference = !parameters.key_only && grid == header_.grid && ladder == ladder_ &&
                                parameters.capture_time > capture_time_;

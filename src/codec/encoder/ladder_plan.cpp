@@ -101,7 +101,7 @@ int find_surface_level(const SourceTree& source, int cell_level, int previous_le
 
 LadderParameters choose_ladder_parameters(const SourceTree& source,
                                           const FrameEncoderOptions& options,
-                                          const LadderParameters& previous) {
+                                          const LadderParameters& previous, bool is_tile) {
   constexpr std::uint32_t min_large_count = 270'000, min_continued_large_count = 230'000;
   const int cell_level = choose_cell_level(source, options);
   const int previous_surface_level = previous.cell_level == 0 ? max_level : previous.surface_level;
@@ -112,8 +112,8 @@ LadderParameters choose_ladder_parameters(const SourceTree& source,
           find_surface_level(source, cell_level, previous_surface_level),
           options.has_fast_forms,
           options.has_fast_forms &&
-              point_count >=
-                  (previous.is_large_live_frame ? min_continued_large_count : min_large_count),
+              (is_tile || point_count >= (previous.is_large_live_frame ? min_continued_large_count
+                                                                       : min_large_count)),
           options.step_code_offset};
 }
 

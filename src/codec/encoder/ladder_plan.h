@@ -11,7 +11,8 @@ struct LadderParameters {
   // The frame is too sparse below this level for its children to be predicted.
   int surface_level = 0;
   bool is_live = false;
-  // The encoder has time for only a few tracks, and most decoders only for coarse ones.
+  // The encoder has time for only a few tracks, and most decoders only for coarse ones. A tile is
+  // always a part of such a frame.
   bool is_large_live_frame = false;
   int step_code_offset = 0;
   bool operator==(const LadderParameters&) const = default;
@@ -21,7 +22,7 @@ struct LadderParameters {
 // fit.
 LadderParameters choose_ladder_parameters(const SourceTree& source,
                                           const FrameEncoderOptions& options,
-                                          const LadderParameters& previous);
+                                          const LadderParameters& previous, bool is_tile);
 
 struct LayerPlan {
   LayerRole role;

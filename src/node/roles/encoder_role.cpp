@@ -5,6 +5,7 @@
 #include "formats/point_renderer.h"
 #include "node/roles/roles.h"
 #include "node/roles/threaded_spool.h"
+#include "node/roles/tile_status_json.h"
 #include "runtime/clock.h"
 #include "runtime/platform.h"
 #include "timing/frame_sampling.h"
@@ -16,8 +17,8 @@ using Json = nlohmann::json;
 
 class ThreadedStagePipeline : public StagePipeline {
  public:
-  explicit ThreadedStagePipeline(std::shared_ptr<CapturePipeline> pipeline)
-      : pipeline_(std::move(pipeline)) {}
+  ThreadedStagePipeline(std::shared_ptr<CapturePipeline> pipeline, int cell_level)
+      : pipeline_(std::move(pipeline)), cell_level_(cell_level) {}
 
   void prepare_image(const RigImage& image) override { pipeline_->prepare_image(image); }
   void submit_frame(CapturedFrame frame, const FrameParameters& parameters) override {
@@ -29,9 +30,14 @@ class ThreadedStagePipeline : public StagePipeline {
       corrections[name] = rig.correction;
     return corrections;
   }
+  std::vector<FloorCell> list_cells() override {
+    const std::shared_ptr<const FusedFrame> frame = pipeline_->get_preview_frame();
+    return frame ? list_floor_cells(frame->voxels, cell_level_) : std::vector<FloorCell>();
+  }
 
  private:
   std::shared_ptr<CapturePipeline> pipeline_;
+  int cell_level_;
 };
 
 std::string_view describe_rig_health(const RigStatus& rig, RigDefect defect) {
@@ -56,25 +62,28 @@ Json describe_encoder_stage(const EncoderStageStatus& stage, const CapturePipeli
     if (const auto distance_m = calibration.rigs[rig.name].surface_distance_m)
       rigs.back()["surface_distance_meters"] = *distance_m;
   }
-  return {{"name", stage.name},
-          {"state", stage.state.state},
-          {"is_primary", stage.layer_limit > 1},
-          {"is_streaming", stage.is_streaming},
-          {"is_live", stage.state.state == StageState::Live},
-          {"subscriber_count", stage.subscribers.size()},
-          {"rigs", rigs},
-          {"is_calibrating", calibration.is_converging},
-          {"error", pipeline.error},
-          {"sample_count", pipeline.sample_count},
-          {"sample_limit",
-           stage.max_sample_count == unlimited_sample_count ? 0 : stage.max_sample_count},
-          {"point_count", pipeline.voxel_count},
-          {"frame_age_seconds", to_seconds(stage.frame_age)},
-          {"encode_seconds", to_seconds(pipeline.encode_duration)},
-          {"frames_total", stage.frame_count},
-          {"dropped_frames_total", pipeline.dropped_frame_count},
-          {"reduced_frames_total", stage.reduced_frame_count},
-          {"outside_samples_total", pipeline.outside_sample_count}};
+  Json description = {
+      {"name", stage.name},
+      {"state", stage.state.state},
+      {"is_primary", stage.layer_limit > 1},
+      {"is_streaming", stage.is_streaming},
+      {"is_live", stage.state.state == StageState::Live},
+      {"subscriber_count", stage.subscribers.size()},
+      {"rigs", rigs},
+      {"is_calibrating", calibration.is_converging},
+      {"error", pipeline.error},
+      {"sample_count", pipeline.sample_count},
+      {"sample_limit",
+       stage.max_sample_count == unlimited_sample_count ? 0 : stage.max_sample_count},
+      {"point_count", pipeline.voxel_count},
+      {"frame_age_seconds", to_seconds(stage.frame_age)},
+      {"encode_seconds", to_seconds(pipeline.encode_duration)},
+      {"frames_total", stage.frame_count},
+      {"dropped_frames_total", pipeline.dropped_frame_count},
+      {"reduced_frames_total", stage.reduced_frame_count},
+      {"outside_samples_total", pipeline.outside_sample_count}};
+  if (stage.tiles) description.update(describe_tiled_stage(*stage.tiles));
+  return description;
 }
 
 HttpResponse render_preview(const FusedFrame& frame) {
@@ -168,7 +177,7 @@ class EncoderRole {
                                handle_fusion},
         emit_layer);
     pipelines_[stage.name] = pipeline;
-    return std::make_unique<ThreadedStagePipeline>(pipeline);
+    return std::make_unique<ThreadedStagePipeline>(pipeline, compute_cell_level(stage));
   }
 
   std::shared_ptr<CapturePipeline> find_pipeline(const StageName& name) const {
@@ -188,7 +197,15 @@ class EncoderRole {
     Json spools = Json::array();
     for (const auto& [name, segment_count] : spool.stage_segment_counts)
       spools.push_back({{"name", name}, {"segment_count", segment_count}});
+    Json tiles = Json::array();
+    if (status.tile) {
+      const auto pipeline = find_pipeline(status.tile->report.stage);
+      tiles.push_back(
+          describe_tile(*status.tile, pipeline ? pipeline->get_status() : CapturePipelineStatus()));
+    }
     return {{"stages", stages},
+            {"tiles", tiles},
+            {"stage_rates", spool_.get_rate_meter().describe_rates(get_monotonic_time())},
             {"error", spool.write_status ? "" : "spool: " + spool.write_status.error().message},
             {"spools", spools},
             {"spool_usage_ratio", spool.usage_ratio},

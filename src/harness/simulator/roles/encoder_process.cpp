@@ -7,6 +7,7 @@
 #include "harness/simulator/roles/encoder_cores.h"
 #include "harness/simulator/roles/frame_tag.h"
 #include "harness/simulator/roles/role_process.h"
+#include "harness/simulator/roles/sample_tiler.h"
 
 namespace voxcast::simulation {
 namespace {
@@ -34,7 +35,8 @@ class CatalogPipeline : public StagePipeline {
         cores_(cores),
         encoder_(encoder),
         stage_name_(stage.name),
-        stream_id_(stream_id) {
+        stream_id_(stream_id),
+        tiler_(stage) {
     const std::vector<StagePlan>& stages = node.environment.plan.stages;
     stage_index_ =
         static_cast<int>(std::ranges::find(stages, stage.name, &StagePlan::name) - stages.begin());
@@ -46,6 +48,14 @@ class CatalogPipeline : public StagePipeline {
     Job job{frame.capture_time, &sample,
             std::min<int>(parameters.layer_limit, sample.layers.size()), parameters.key_only,
             sample.rig_sample_count};
+    newest_sample_ = &sample;
+    if (parameters.tile) {
+      job.tile = tiler_.cut_tile(sample, *parameters.tile);
+      job.sample_count *= job.tile->load_fraction;
+      node_.published_tiles.emplace_back(
+          stage_index_, frame_index,
+          SimulatedTile{{stream_id_, frame.capture_time}, job.tile->slices});
+    }
     const std::size_t received_count =
         cores_ ? std::min(job.sample_count, get_max_sample_count()) : 0;
     node_.machine.charge_operation(CpuOperation::SampleReceived, received_count);
@@ -58,6 +68,10 @@ class CatalogPipeline : public StagePipeline {
     if (base_jobs_.size() == 1) start_base_job();
   }
 
+  std::vector<FloorCell> list_cells() override {
+    return newest_sample_ ? tiler_.list_cells(*newest_sample_) : std::vector<FloorCell>();
+  }
+
  private:
   struct Job {
     ClusterTime capture_time;
@@ -66,20 +80,28 @@ class CatalogPipeline : public StagePipeline {
     bool key_only = false;
     std::size_t sample_count = 0;
     ClusterTime reference_time;
+    std::shared_ptr<const SampleTile> tile;  // Null for a whole stage.
+
+    const EncodedLayer& get_layer(int index) const {
+      return *(tile ? tile->layers : sample->layers)[index];
+    }
   };
 
   // Simulated images have no samples that the rigs could omit.
   std::size_t get_max_sample_count() const {
-    const std::vector<EncoderStageStatus> stages = encoder_.get_status().stages;
-    return std::ranges::find(stages, stage_name_, &EncoderStageStatus::name)->max_sample_count;
+    const EncoderNodeStatus status = encoder_.get_status();
+    if (status.tile) return status.tile->max_sample_count;
+    return std::ranges::find(status.stages, stage_name_, &EncoderStageStatus::name)
+        ->max_sample_count;
   }
 
   // Returns the CPU time of one layer, which for the base layer includes fusion.
   Duration count_layer_time(const Job& job, int layer_index) {
     const EncodedLayer& layer = *job.sample->layers[layer_index];
     const bool is_fused = job.layer_count > max_unfused_layer_count;
+    const double fraction = job.tile ? job.tile->load_fraction : 1;
     if (!cores_) {
-      return estimate_encode_time(layer, job.key_only) +
+      return std::chrono::round<Duration>(fraction * estimate_encode_time(layer, job.key_only)) +
              (layer_index == 0
                   ? estimate_fusion_time(job.sample_count) / (is_fused ? 1 : subsampling_speedup)
                   : 0us);
@@ -91,9 +113,9 @@ class CatalogPipeline : public StagePipeline {
       time = machine.count_operation(is_fused ? SampleFused : SampleSubsampled, job.sample_count);
     for (const EncodedSlice& slice : layer.slices) {
       time += machine.count_operation(layer_index == 0 ? BasePointEncoded : KeyPointEncoded,
-                                      slice.point_count);
+                                      fraction * slice.point_count);
       if (!job.key_only && !slice.delta_payload.empty())
-        time += machine.count_operation(DeltaPointEncoded, slice.point_count);
+        time += machine.count_operation(DeltaPointEncoded, fraction * slice.point_count);
     }
     return std::chrono::ceil<Duration>(time);
   }
@@ -164,18 +186,21 @@ class CatalogPipeline : public StagePipeline {
   }
 
   void publish_layer(const Job& job, int layer_index) {
-    auto layer = std::make_shared<EncodedLayer>(*job.sample->layers[layer_index]);
+    auto layer = std::make_shared<EncodedLayer>(job.get_layer(layer_index));
     layer->frame_id = {stream_id_, job.capture_time};
     layer->reference_time = job.reference_time;
     layer->layer_count = job.layer_count;
     const bool has_reference = !job.key_only && job.reference_time == reference_job_.capture_time &&
                                layer_index < reference_job_.layer_count;
     const std::size_t reference_slice_count =
-        has_reference ? reference_job_.sample->layers[layer_index]->slices.size() : 0;
+        has_reference ? reference_job_.get_layer(layer_index).slices.size() : 0;
+    SliceMask available_slices = get_first_slices(reference_slice_count);
+    if (reference_job_.tile && reference_slice_count > 1)
+      available_slices &= reference_job_.tile->slices;
     for (EncodedSlice& slice : layer->slices) {
-      slice.reference_slices &= get_first_slices(reference_slice_count);
+      slice.reference_slices &= available_slices;
       if (slice.reference_slices == 0) slice.delta_payload.clear();
-      std::ranges::fill(slice.key_payload, 0);
+      if (!job.tile || layer_index > 0) std::ranges::fill(slice.key_payload, 0);
       std::ranges::fill(slice.delta_payload, 0);
     }
     encoder_.publish_layer(node_.machine.get_local_time(), stage_name_, std::move(layer));
@@ -187,6 +212,8 @@ class CatalogPipeline : public StagePipeline {
   StageName stage_name_;
   int stage_index_;
   StreamId stream_id_;
+  SampleTiler tiler_;
+  const ContentSample* newest_sample_ = nullptr;
   ClusterTime newest_capture_time_, last_base_time_;
   Job reference_job_;
   std::deque<Job> base_jobs_, fine_jobs_;  // The first of each is running.

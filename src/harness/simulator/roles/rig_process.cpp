@@ -39,7 +39,7 @@ class RigProcess : public RoleProcess {
   void publish_image(std::int64_t frame_index, RunTime capture_time) {
     const std::optional<ClusterTime> timestamp = server_.publish_image(
         node_.machine.get_local_time(), node_.machine.clock.get_local_time(capture_time),
-        make_tagged_image(get_scene_frame_index(plan_, frame_index)));
+        make_tagged_image(static_cast<int>(frame_index)));
     if (timestamp) node_.captures.push_back({*timestamp, capture_time, frame_index});
   }
 
