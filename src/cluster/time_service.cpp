@@ -20,16 +20,16 @@ std::string_view get_top_region(std::string_view region) {
 }
 
 // The nearest nodes come first, as far as the regions' names show, and of those the node's own
-// role.
+// role. Nodes at its own address probably share its clock.
 std::vector<const NodeRecord*> select_peers(const Membership& membership, const NodeRecord& self) {
-  std::vector<std::tuple<bool, bool, bool, std::uint64_t, const NodeRecord*>> candidates;
+  std::vector<std::tuple<bool, bool, bool, bool, std::uint64_t, const NodeRecord*>> candidates;
   for (const NodeRecord& node : membership.nodes) {
     // A rig may accept no connection from outside the venue.
     const bool is_reachable = node.role != Role::Rig || self.role != Role::Relay;
     if (node.name == self.name || node.role == Role::Control || !is_reachable) continue;
     candidates.emplace_back(get_top_region(node.region) != get_top_region(self.region),
-                            node.region != self.region, node.role != self.role,
-                            compute_rank(self.name, node.name), &node);
+                            node.address.host == self.address.host, node.region != self.region,
+                            node.role != self.role, compute_rank(self.name, node.name), &node);
   }
   const std::span selected =
       std::span(candidates).first(std::min(candidates.size(), max_peer_count));

@@ -119,6 +119,19 @@ TEST_F(TimeServiceTest, ConfirmsNothingWithoutASecondClockThatAgrees) {
   EXPECT_EQ(get_state("relay-2"), Absent);
 }
 
+TEST_F(TimeServiceTest, LooksBeyondAMachineWithManyNodes) {
+  for (int index = 0; index < 9; ++index) {
+    const NodeName name = "shared-" + std::to_string(index);
+    clock_names[name] = "shared";
+    auto& host = network.add_host({.name = name, .role = Role::Relay, .region = "main/rack"});
+    host.record.address = {"shared", static_cast<std::uint16_t>(7000 + index)};
+    membership.nodes.push_back(host.record);
+  }
+  start_relays(1);
+  run_for(5s);
+  EXPECT_EQ(get_state("shared-0"), InUse);
+}
+
 TEST_F(TimeServiceTest, ADistantNodeConfirmsNothing) {
   network.get_delay = [](const NodeRecord&, const NodeRecord&) { return 30ms; };
   start_relays(2);

@@ -60,7 +60,7 @@ class VirtualNetwork {
     ConnectionId open_connection(TimePoint, const Address& address, TransportKind kind,
                                  Role) override {
       const ConnectionId connection = ++network_.connection_count_;
-      Host& server = network_.get_host(address.host);
+      Host& server = network_.get_host(address);
       peers_[connection] = &server;
       transmit(server, {}, [=, this, &server] {
         server.peers_[connection] = this;
@@ -179,6 +179,13 @@ class VirtualNetwork {
     return host;
   }
   Host& get_host(const NodeName& name) { return hosts_.at(name); }
+  // Hosts that share a machine have its name in their addresses.
+  Host& get_host(const Address& address) {
+    if (hosts_.contains(address.host)) return hosts_.at(address.host);
+    return std::ranges::find(hosts_, address,
+                             [](const auto& entry) { return entry.second.record.address; })
+        ->second;
+  }
   Duration get_time() const { return time_; }
   Duration get_next_event_time() const {
     return events_.empty() ? Duration::max() : events_.begin()->first;
