@@ -33,8 +33,13 @@ Two of my rules failed their property test or a later reading:
 An archive node stamps each command that it knows with its own cluster time. That bounds an estimate from a clock that is ahead, and replaces the old override event.
 Until it has, no second becomes idle, since an idle range in the future would hide the next show's gaps.
 
+**Narrowed later.** An archive node without the cluster time still has a monotonic clock, so it can date its stamp back once the venue returns. That is only right while the timebase
+ran: after a restart of all nodes, a timebase that led the wall clock loses the downtime, and the stamp would cut off the end of the show. Readings therefore carry the time at which the timebase
+last started. Converting the command's wall time instead would also cover an archive node that was down, but one wrong control clock would then remove a whole show from the export.
+
 ## Other decisions
 
+- **A `live` whose signature has expired gets a checkpoint of its own** (BACKUP-1). A backup cannot remove one command from a signed checkpoint, and omitting the common one would lose nodes and holds.
 - **Each command is a run of its own,** so it verifies alone and fits the datagram that a viewer carries.
 - **A deadline is on the clock of one run of one control node,** which the operator reads first. A Unix time would let a clock that is behind accept a stalled request.
   The operator repeats an expired request with a new time, so a stall dates no show (T29-8). For the rest of that bug, a stalled delivery, an encoder counts up to 10 s of waiting as uptime.

@@ -146,8 +146,8 @@ void ArchiveNode::cut_segments(Recording& recording, IntervalIndex last_index) {
 
 void ArchiveNode::cut_due_segments(TimePoint now) {
   next_cut_time_ = now + segment_cut_delay;
+  service_.record_time(now, timebase_.find_cluster_time(now), timebase_.get_run_start_time());
   if (!timebase_.is_synchronized()) return;
-  service_.record_cluster_time(timebase_.get_cluster_time(now));
   const ClusterTime cut_time = timebase_.get_cluster_time(now) - segment_cut_delay;
   if (cut_time < get_interval_start(1)) return;
 

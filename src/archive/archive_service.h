@@ -32,7 +32,10 @@ class ArchiveService : public StateMachine {
   bool is_holder(const StageName& stage) const { return peers_.is_holder(stage); }
   void add_segment(const Segment& segment);
   // Dates the commands that have no exact time.
-  void record_cluster_time(ClusterTime time) { event_log_.record_cluster_time(time); }
+  void record_time(TimePoint now, std::optional<ClusterTime> cluster_time,
+                   ClusterTime run_start_time = {}) {
+    event_log_.record_time(now, cluster_time, run_start_time);
+  }
   void handle_request(HttpRequest request, HttpResponder responder);
   ArchiveServiceStatus get_status() const;
   std::uint64_t count_missing_intervals(const StageName& stage,

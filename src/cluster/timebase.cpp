@@ -187,7 +187,10 @@ void Timebase::handle_timeout(TimePoint now) {
     const bool is_isolated = !sources_.empty() && std::ranges::none_of(sources_, is_responsive);
     if (is_isolated || now - next_poll_time_ > poll_interval) search_start_time_ = now;
   }
-  if (should_start_timebase(now)) start_clock(now, compute_start_time(now));
+  if (should_start_timebase(now)) {
+    run_start_time_ = compute_start_time(now);
+    start_clock(now, run_start_time_);
+  }
   persist_time(now);
   poll_sources(now);
   next_poll_time_ = now + get_poll_interval(now);
@@ -385,6 +388,7 @@ void Timebase::apply_reading(TimePoint now, const NodeName& sender_name,
   if (reading.is_synchronized) {
     // The sender's clock has only advanced since the reading, however long that was in transit.
     apply_lower_bound(now, reading.time);
+    run_start_time_ = std::max(run_start_time_, reading.run_start_time);
   } else if (!clock_) {
     const auto [entry, is_new] = unsynchronized_peers_.try_emplace(sender_name);
     UnsynchronizedPeer& peer = entry->second;
@@ -485,7 +489,8 @@ TimebaseReading Timebase::get_reading(TimePoint now) const {
   }
   return {.is_synchronized = true,
           .time = get_cluster_time(now),
-          .claim = claim_tracker_.get_claim(get_cluster_time(now))};
+          .claim = claim_tracker_.get_claim(get_cluster_time(now)),
+          .run_start_time = run_start_time_};
 }
 
 }  // namespace voxcast

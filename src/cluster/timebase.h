@@ -68,6 +68,8 @@ class Timebase : public StateMachine {
     return clock_ ? std::optional(get_cluster_time(now)) : std::nullopt;
   }
   const std::optional<TimebaseClock>& get_clock() const { return clock_; }
+  // Some node has kept the cluster time running since then, so that its intervals are real time.
+  ClusterTime get_run_start_time() const { return run_start_time_; }
   const TimeService& get_time_service() const { return time_service_; }
   // Returns a time that the clock will not reach before the next write.
   ClusterTime get_time_to_persist(TimePoint now) const;
@@ -152,6 +154,7 @@ class Timebase : public StateMachine {
   TimePoint write_deadline_ = no_timeout;  // Of the write that precedes the clock's start.
   std::optional<TimebaseClock> clock_;
   std::optional<ReferencePath> reference_path_;  // Absent after a step.
+  ClusterTime run_start_time_;  // The latest that this node or a peer has started the timebase at.
   ClusterTime min_start_time_;  // The latest time of a synchronized node, while this one is not.
   std::map<NodeName, UnsynchronizedPeer> unsynchronized_peers_;
   TimeClaimTracker claim_tracker_;

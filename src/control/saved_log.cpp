@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "control/log/stage_log.h"
+#include "control/log/checkpoints.h"
 
 namespace voxcast {
 
@@ -17,14 +17,11 @@ CommandLog load_saved_log(SavedMembership& saved, const NodeRecord& own_record,
   CommandLog records(signer);
   merge_trusted_batches(records, std::move(other_batches));
 
-  std::set<RunId> omitted_runs;
-  bool has_nodes = false;
-  for (const auto& [key, heads] : records.get_all_heads()) {
-    has_nodes |= key.kind == CommandKind::Node;
-    if (key.kind == CommandKind::StageState &&
-        (own_record.role == Role::Archive || own_record.role == Role::Rig))
-      omitted_runs.merge(list_trailing_live_commands(read_stage_log(records, key.subject)));
-  }
+  const bool may_be_backup = own_record.role == Role::Archive || own_record.role == Role::Rig;
+  const std::set<RunId> omitted_runs = may_be_backup ? list_live_runs(records) : std::set<RunId>();
+  const bool has_nodes = std::ranges::any_of(records.get_all_heads(), [](const auto& key_heads) {
+    return key_heads.first.kind == CommandKind::Node;
+  });
   const bool is_foreign =
       has_nodes && records.get_heads({CommandKind::Node, own_record.name}).empty();
   std::erase_if(batches, [&](const CommandBatch& batch) {

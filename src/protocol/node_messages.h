@@ -28,8 +28,10 @@ struct TimebaseReading {
   ClusterTime time;
   ClusterTime wall_time;           // Only until is_synchronized.
   std::optional<TimeClaim> claim;  // Only if is_synchronized.
+  ClusterTime run_start_time;      // Likewise. See Timebase::get_run_start_time().
   static auto get_fields(auto& self) {
-    return std::tie(self.is_synchronized, self.time, self.wall_time, self.claim);
+    return std::tie(self.is_synchronized, self.time, self.wall_time, self.claim,
+                    self.run_start_time);
   }
 };
 

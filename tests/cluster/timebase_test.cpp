@@ -191,6 +191,26 @@ TEST_F(TimebaseTest, SynchronizesARegionWithALongBackboneDelay) {
   EXPECT_LT(compute_spread_ms(), 4);
 }
 
+TEST_F(TimebaseTest, ARestartedNodeLearnsSinceWhenTheTimebaseHasRun) {
+  start_cluster(2, 2);
+  run_for(20s);
+  const auto get_run_start_time = [&] {
+    return nodes.at("relay-0")->timebase.get_run_start_time();
+  };
+  const ClusterTime start_time = get_run_start_time();
+  ASSERT_GT(start_time, ClusterTime());
+  kill_node("relay-0");
+  start_node("relay-0");
+  run_for(2s);
+  EXPECT_EQ(get_run_start_time(), start_time);
+
+  const ClusterTime last_time = last_times.at("relay-0");
+  for (const NodeRecord& node : membership.nodes) kill_node(node.name);
+  for (const NodeRecord& node : membership.nodes) start_node(node.name);
+  run_for(5s);
+  EXPECT_GE(get_run_start_time(), last_time);
+}
+
 TEST_F(TimebaseTest, FollowsDriftWithoutRunningAway) {
   start_cluster(2, 6);
   run_for(300s);

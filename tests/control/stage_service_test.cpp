@@ -138,7 +138,7 @@ TEST_F(StageServiceTest, ABackupsCheckpointPutsNoStageOnAir) {
   CommandLog log = make_test_log();
   ASSERT_TRUE(log.merge_batch({live.first_id, live.commands, "expired"}, BatchTrust::Trusted));
   run_node(Role::Archive, {sign_run(2, plan_record_checkpoint(log).commands)});
-  VOXCAST_EXPECT_FAILURE("BACKUP-1", [&] { EXPECT_NE(get_stage().state, Live); });
+  EXPECT_NE(get_stage().state, Live);
 }
 
 TEST_F(StageServiceTest, AnEncoderRestoresALiveStateAfterAnArchiveNodeHasRestoredTheStage) {

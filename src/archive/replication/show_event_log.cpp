@@ -51,14 +51,24 @@ void ShowEventLog::add_stamps(const StageName& stage, const std::vector<StageSta
   }
 }
 
-void ShowEventLog::record_cluster_time(ClusterTime time) {
-  for (const auto& [name, stage] : stages_) {
+void ShowEventLog::record_time(TimePoint now, std::optional<ClusterTime> cluster_time,
+                               ClusterTime run_start_time) {
+  for (auto& [name, stage] : stages_) {
     if (!stage.record) continue;
     const StageLog& log = get_stage_log(stage.record->log);
     for (const StageCommandId id : log.get_heads()) {
       const StageEntry& head = *log.find_entry(id);
-      if (!head.has_exact_time() || head.command.time.time > time + max_command_lead)
-        add_stamps(name, {{id, time}});
+      if (!head.has_exact_time() ||
+          (cluster_time && head.command.time.time > *cluster_time + max_command_lead))
+        stage.undated_commands.try_emplace(id, now);
+    }
+    if (!cluster_time) continue;
+    for (const auto& [id, time] : std::exchange(stage.undated_commands, {})) {
+      // A live command that is dated too early would put off-air captures on air.
+      const StageEntry* entry = log.find_entry(id);
+      const bool is_off_air = entry != nullptr && !entry->is_live();
+      const ClusterTime earlier_time = std::max(*cluster_time - (now - time), run_start_time);
+      add_stamps(name, {{id, is_off_air ? std::min(earlier_time, *cluster_time) : *cluster_time}});
     }
   }
 }

@@ -25,8 +25,10 @@ class ShowEventLog {
   void add_event(const ShowEvent& event);
   // Adds each stamp that dates its command earlier than this node knew.
   void add_stamps(const StageName& stage, const std::vector<StageStamp>& stamps);
-  // Every command that this node knows has taken effect by the present cluster time.
-  void record_cluster_time(ClusterTime time);
+  // Every command that this node knows has taken effect by now. One that it knew before it had a
+  // cluster_time is dated back to that call, but not before Timebase::get_run_start_time().
+  void record_time(TimePoint now, std::optional<ClusterTime> cluster_time,
+                   ClusterTime run_start_time);
   // Succeeds once the manifest has the event, and this node's disk too. If only the disk fails,
   // the event still takes effect, and synchronize_stage() writes it again.
   Task<Status> commit_event(ShowEvent event);
@@ -51,6 +53,7 @@ class ShowEventLog {
     std::set<ShowEvent> events;
     std::set<ShowEvent> saved_events;
     std::vector<StageStamp> stamps;  // From events, including the exact times of commands.
+    std::map<StageCommandId, TimePoint> undated_commands;  // With when this node first knew them.
     std::map<Show, std::string> verified_signatures;
     bool is_loaded = false;
     std::optional<StageRecord> record;

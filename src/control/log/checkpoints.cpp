@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/log/record_commands.h"
+#include "control/log/stage_log.h"
 
 namespace voxcast {
 namespace {
@@ -51,7 +52,50 @@ std::map<CommandId, const Command*> select_stage_commands(const CommandLog& log)
   return commands;
 }
 
+std::optional<Checkpoint> find_record_checkpoint(const CommandLog::Run& run) {
+  if (run.batches.empty()) return std::nullopt;
+  const Command& command = run.batches[0].commands[0];
+  if (command.key.kind != CommandKind::Checkpoint) return std::nullopt;
+  Result<Checkpoint> checkpoint = parse_fields<Checkpoint>(command.payload);
+  return checkpoint ? std::optional(*std::move(checkpoint)) : std::nullopt;
+}
+
+// Covers those of live_runs whose signature is no longer valid, with all that they hold.
+CheckpointPlan plan_live_checkpoint(const CommandLog& log, const std::set<RunId>& live_runs) {
+  Coverage coverage;
+  Checkpoint& checkpoint = coverage.checkpoint;
+  for (const RunId run_id : live_runs) {
+    const CommandLog::Run& run = log.get_runs().at(run_id);
+    if (log.has_valid_signature(run)) continue;
+    coverage.add_run(run, /*has_valid_signature=*/false);
+    if (const std::optional<Checkpoint> older = find_record_checkpoint(run)) {
+      std::ranges::copy(older->covered_runs, std::back_inserter(checkpoint.covered_runs));
+      std::ranges::copy(older->retained_entries, std::back_inserter(checkpoint.retained_entries));
+      std::ranges::copy(older->missing_parents, std::back_inserter(checkpoint.missing_parents));
+    } else {
+      checkpoint.retained_entries.push_back({run.batches[0].first_id, run.batches[0].commands[0]});
+    }
+  }
+  return coverage.make_plan(CommandKind::Checkpoint, {});
+}
+
 }  // namespace
+
+std::set<RunId> list_live_runs(const CommandLog& log) {
+  std::set<RunId> command_runs;
+  for (const auto& [key, heads] : log.get_all_heads()) {
+    if (key.kind == CommandKind::StageState)
+      command_runs.merge(list_trailing_live_commands(read_stage_log(log, key.subject)));
+  }
+  const auto is_live = [&](const LogEntry& entry) { return command_runs.contains(entry.id.run); };
+  std::set<RunId> runs = command_runs;
+  for (const auto& [run_id, run] : log.get_runs()) {
+    const std::optional<Checkpoint> checkpoint = find_record_checkpoint(run);
+    if (checkpoint && std::ranges::any_of(checkpoint->retained_entries, is_live))
+      runs.insert(run_id);
+  }
+  return runs;
+}
 
 CheckpointPlan plan_revocation_checkpoint(const CommandLog& log, Duration wall_time) {
   Coverage coverage;
@@ -71,11 +115,13 @@ CheckpointPlan plan_revocation_checkpoint(const CommandLog& log, Duration wall_t
 }
 
 CheckpointPlan plan_record_checkpoint(const CommandLog& log) {
+  const std::set<RunId> live_runs = list_live_runs(log);
+  if (CheckpointPlan plan = plan_live_checkpoint(log, live_runs); plan.is_due) return plan;
   Coverage coverage;
   Checkpoint& checkpoint = coverage.checkpoint;
   const std::map<CommandId, const Command*> stage_commands = select_stage_commands(log);
   for (const auto& [run_id, run] : log.get_runs()) {
-    if (run.has_revocations) continue;
+    if (run.has_revocations || live_runs.contains(run_id)) continue;
     const bool has_valid_signature = log.has_valid_signature(run);
     if (!has_valid_signature || run.batches.empty() || !stage_commands.contains(run.prefix.last_id))
       coverage.add_run(run, has_valid_signature);

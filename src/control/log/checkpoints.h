@@ -18,7 +18,12 @@ struct CheckpointPlan {
 
 // Covers the runs of revocations, and omits the revocations that have expired at wall_time.
 CheckpointPlan plan_revocation_checkpoint(const CommandLog& log, Duration wall_time);
-// Covers the other runs, except those of recent stage states. Omits expired nodes.
+// Covers the other runs, except those of recent stage states. Omits expired nodes. The result of
+// list_live_runs() gets a checkpoint of its own, which comes first.
 CheckpointPlan plan_record_checkpoint(const CommandLog& log);
+
+// Returns the runs that leave a stage on air: those of list_trailing_live_commands(), and the
+// checkpoints that retain one of them.
+std::set<RunId> list_live_runs(const CommandLog& log);
 
 }  // namespace voxcast

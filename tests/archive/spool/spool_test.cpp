@@ -372,10 +372,27 @@ TEST_F(SpoolTest, AnEstimatedEndIsAGapUntilTheEncodersReturn) {
   EXPECT_GT(nodes[0].service->count_missing_intervals(stage), 0U);
 
   for (Encoder* encoder : {&primary, &standby}) start_encoder(*encoder);
-  for (Node& node : nodes) node.service->record_cluster_time(get_cluster_time());
+  for (Node& node : nodes) node.service->record_time({}, get_cluster_time());
   clock.advance_by(15s);
   EXPECT_TRUE(*list_shows() == (std::vector<Show>{{stage, 0, 14}}));
   EXPECT_EQ(nodes[0].service->count_missing_intervals(stage), 0U);
+}
+
+TEST_F(SpoolTest, AnEndIsDatedBackToWhenANodeWithoutTheClusterTimeKnewIt) {
+  for (const auto& [run_start_time, expected_time] : {std::pair(0s, 70s), {90s, 90s}}) {
+    const StageCommandId id = append_stage_command(membership.stages[0], StageState::Ended,
+                                                   ClusterTime(1us), TimeSource::WallClock);
+    ArchiveService& service = *nodes[0].service;
+    service.set_membership(membership);
+    service.record_time(TimePoint(10s), std::nullopt);
+    service.record_time(TimePoint(20s), std::nullopt);
+    service.record_time(TimePoint(40s), ClusterTime(100s), ClusterTime(run_start_time));
+    clock.advance_by(2s);
+    const auto events = clock.wait_for_callback<Result<std::vector<ShowEvent>>>(
+        [&](auto callback) { client.list_events(stage, callback); });
+    const std::string stamp = serialize_fields(StageStamp{id, ClusterTime(expected_time)});
+    EXPECT_EQ(std::ranges::count(*events, stamp, &ShowEvent::body), 1) << run_start_time.count();
+  }
 }
 
 TEST_F(SpoolTest, SecondsThatAFullDiskRefusedStayAGapAfterACrash) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "control/log/record_commands.h"
+#include "control/log/stage_log.h"
 #include "control/log/test_log.h"
 
 namespace voxcast {
@@ -113,6 +114,30 @@ TEST_F(CommandLogTest, ACheckpointReplacesTheRunsWhoseSignaturesAreNoLongerValid
   EXPECT_THAT(peer.get_heads(test_stage_key), SizeIs(1));
   EXPECT_THAT(peer.list_stage_batches("main"), SizeIs(2));
   EXPECT_TRUE(is_revoked(peer, "a"));
+}
+
+TEST_F(CommandLogTest, AnExpiredLiveCommandGetsACheckpointThatABackupCanOmit) {
+  const auto add_expired_command = [&](const StageEntry& entry) {
+    const CommandBatch batch = make_stage_batch("main", entry);
+    ASSERT_TRUE(log.merge_batch({batch.first_id, batch.commands, "old"}, BatchTrust::Trusted));
+  };
+  add_expired_command({.id = 7, .command = {StageState::Hold}});
+  add_expired_command({.id = 8, .parents = {7}, .command = {StageState::Live}});
+  std::vector<CommandBatch> checkpoints;
+  for (RunId run = 20; run < 22; ++run) {
+    const CheckpointPlan plan = plan_record_checkpoint(log);
+    ASSERT_TRUE(plan.is_due);
+    ASSERT_TRUE(log.merge_batch(checkpoints.emplace_back(sign_run(run, plan.commands).at(0))));
+  }
+  EXPECT_FALSE(plan_record_checkpoint(log).is_due);
+  EXPECT_EQ(list_live_runs(log), (std::set<RunId>{8, 20}));
+
+  ASSERT_TRUE(peer.merge_batch(checkpoints[1]));
+  EXPECT_EQ(read_stage_log(peer, "main").find_command_in_force()->id, 7U);
+  copy_missing_commands(log, peer);
+  EXPECT_EQ(peer.get_all_heads(), log.get_all_heads());
+  EXPECT_EQ(read_stage_log(peer, "main").find_command_in_force()->id, 8U);
+  EXPECT_EQ(peer.get_digest(), log.get_digest());
 }
 
 TEST_F(CommandLogTest, ACheckpointDropsTheTombstoneOfAnExpiredNodeButNotOfARemovedOne) {
