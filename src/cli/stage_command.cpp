@@ -10,10 +10,13 @@
 namespace voxcast {
 namespace {
 
-Status print_stages(OperatorClient& client) {
+// Without reads_nodes, it prints the stored states, which costs nothing for each node.
+Status print_stages(OperatorClient& client, bool reads_nodes) {
   const Result<Membership> membership = client.run_task(fetch_membership_with_retries(client));
   VOXCAST_RETURN_IF_ERROR(membership);
-  const nlohmann::json nodes = client.run_task(collect_node_statuses(client, membership->nodes));
+  const nlohmann::json nodes =
+      reads_nodes ? client.run_task(collect_node_statuses(client, membership->nodes))
+                  : nlohmann::json::array();
   for (const StageRecord& stage : membership->stages)
     fmt::print("{:<10} {}\n", get_stage_state_name(get_applied_state(stage, nodes)), stage.name);
   return {};
@@ -55,10 +58,11 @@ CommandRunner add_stage_command(CLI::App& command) {
   return make_operator_runner(
       command, [&command, name, run_calibration](OperatorClient& client) -> Status {
         const std::string& action = command.get_subcommands().front()->get_name();
-        if (action == "list") return print_stages(client);
+        if (action == "list") return print_stages(client, /*reads_nodes=*/true);
         if (action == "calibrate") return run_calibration(client, *name);
         VOXCAST_RETURN_IF_ERROR(client.run_task(change_stage(client, action, *name)));
-        print_warning(print_stages(client));
+        // The nodes have confirmed the change.
+        print_warning(print_stages(client, /*reads_nodes=*/false));
         return {};
       });
 }

@@ -123,13 +123,13 @@ TEST_F(TimeServiceTest, LooksBeyondAMachineWithManyNodes) {
   for (int index = 0; index < 9; ++index) {
     const NodeName name = "shared-" + std::to_string(index);
     clock_names[name] = "shared";
-    auto& host = network.add_host({.name = name, .role = Role::Relay, .region = "main/rack"});
+    auto& host = network.add_host({.name = name, .role = Role::Relay});
     host.record.address = {"shared", static_cast<std::uint16_t>(7000 + index)};
     membership.nodes.push_back(host.record);
   }
   start_relays(1);
   run_for(5s);
-  EXPECT_EQ(get_state("shared-0"), InUse);
+  for (const auto& [name, node] : nodes) EXPECT_EQ(get_state(name), InUse) << name;
 }
 
 TEST_F(TimeServiceTest, ADistantNodeConfirmsNothing) {
