@@ -21,6 +21,7 @@ struct SubscriberStatus {
   SubscriptionLevel level = SubscriptionLevel::None;
   SourceState source_state = SourceState::Idle;
   std::vector<UpstreamStatus> upstreams;
+  std::size_t silent_tile_encoder_count = 0;  // Listed by a base encoder, but not connected.
   std::optional<FrameId> newest_frame_id;
   Duration frame_age{};  // Of that frame's base layer when it arrived.
   std::uint64_t frame_count = 0;

@@ -207,6 +207,7 @@ Duration StageSubscriber::get_provable_frame_age() const {
 SubscriberStatus StageSubscriber::get_status() const {
   SubscriberStatus status = status_;
   status.level = request_.level;
+  status.silent_tile_encoder_count = tile_links_.count_silent_encoders();
   for (const auto& link : links_) {
     const LinkHealth health = link->get_health();
     status.upstreams.push_back(

@@ -353,6 +353,10 @@ TEST_F(TilePathTest, SecondParentSuppliesATileThatTheFirstCannotReach) {
   run_frames(2s);
   expect_complete_frames();
   EXPECT_LT(get_max_delay(2), 15ms);
+  for (const int index : {0, 1}) {
+    EXPECT_EQ(relays[parents[index]]->get_status().stages[0].subscriber.silent_tile_encoder_count,
+              1U - index);
+  }
 }
 
 TEST_F(TilePathTest, LostPacketsAreRepaired) {

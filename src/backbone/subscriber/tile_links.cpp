@@ -53,6 +53,10 @@ TimePoint TileLinks::get_request_time() const {
   return time;
 }
 
+std::size_t TileLinks::count_silent_encoders() const {
+  return encoders_.size() - std::ranges::count_if(links_, &UpstreamLink::has_answered);
+}
+
 UpstreamLink* TileLinks::find_link(ConnectionId connection) const {
   const auto match = std::ranges::find(links_, connection, &UpstreamLink::get_connection);
   return match == links_.end() ? nullptr : *match;

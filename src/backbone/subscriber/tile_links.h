@@ -22,6 +22,7 @@ class TileLinks {
   void update_links(TimePoint now, SubscribeRequest request);
   TimePoint get_request_time() const;
 
+  std::size_t count_silent_encoders() const;
   UpstreamLink* find_link(ConnectionId connection) const;
   void handle_timeout(TimePoint now);
   TimePoint get_next_timeout() const;

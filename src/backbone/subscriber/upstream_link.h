@@ -83,6 +83,7 @@ class UpstreamLink {
   Duration get_min_round_trip_time() const {
     return round_trip_times_.size() > 0 ? round_trip_times_.get_quantile(0) : handshake_duration_;
   }
+  bool has_answered() const { return status_.has_value(); }  // On the current connection.
   bool is_responsive(TimePoint now) const { return status_ && now < get_receive_deadline(); }
   // True while a publisher without frames may still be starting the stage.
   bool is_starting(TimePoint now) const { return now < startup_expiry_time_; }

@@ -39,6 +39,7 @@ Json describe_subscriber(const SubscriberStatus& status) {
   }
   const ClusterTime newest_capture_time = status.newest_frame_id.value_or(FrameId()).capture_time;
   return {{"upstreams", upstreams},
+          {"silent_tile_encoder_count", status.silent_tile_encoder_count},
           {"is_disconnected", is_disconnected(status.source_state)},
           {"newest_capture_time_seconds", to_seconds(newest_capture_time.time_since_epoch())},
           {"frame_age_seconds", to_seconds(status.frame_age)},
