@@ -8,3 +8,47 @@ Each question was written before its machines were started. `benchmarks/cluster/
    because stalled relays shed layers for their subtrees. Shedding by lag and the choice of parents by delay were built for that, and tried only against emulated stalls.
 2. **What breaks in `world.toml` when regions have many machines?** On one machine a region has at most seven relays, and all clocks are one clock. The same 62 machines answer that
    for 20,000 to 25,000 viewers, with a real time service, before 50,000 need twice as many.
+
+## Questions 1 and 2: commit 4f768196
+
+53 audience hosts and 6 venue hosts of 8 cores, root hosts of 4, and one time server for chrony with no delay to anyone, like a GPS receiver. One run each, and **both are invalid**:
+the hosts delayed the load generators of 29% and 18% of the viewers. Tunnels between machines carry about 2.4 Gbit/s of TCP and 1 Gbit/s of UDP.
+
+| 20,000 viewers | `arena.toml` | `world.toml` |
+|---|---|---|
+| Steal of the audience hosts: mean; most | 14%; 46% | 11%; 47% |
+| Steal of the rig hosts; of the host with the assigned encoders | 6% and 51%; not recorded | 6%; 37% |
+| Good seconds: all; the valid parts | **28%; 31%** | **54%; 59%** |
+| P1, P2, P4, admission, evictions | Hold | Hold |
+| P3, ms; P5, fps | **3,187; 0** | **2,153; 0** |
+| Relays' frames that had every layer | 36% | 60% |
+
+`world.toml` ran without `cpu_stall`, and its backbone loss was injected after the run had ended, by my mistake. I gave it the quieter rig host of the first run.
+
+| Phase in ms: mean, p99 | Arena | World | Limit |
+|---|---|---|---|
+| Sensors | 90, 105 | 92, 109 | 90 |
+| Rig to encoder | 36, 131 | 15, 77 | 1 |
+| Fusion and encoding, of frames that often lacked layers | 22, 120 | 21, 94 | 6 |
+| Backbone | 53, 146 | 73, 177 | 19; 48 (the regions' mean delay) |
+| Relay | 7, 67 | 10, 67 | 1 |
+| Access link | 33, 102 | 24, 73 | 20; 12 |
+| Playout margin | 57, 167 | 51, 161 | 0 |
+| Decoding and refresh | 16, 42 | 18, 41 | 13 |
+| First displayed | 312, 348 | 303, 350 | 150; 171 |
+| From publication to half, 90% and all of the relays: the median frame | 62, 96, 195 | 76, 167, 288 | |
+| The same for the slowest 1% | 234, 417, 787 | 186, 500, 782 | |
+| Audience hosts: computing, kernel, stolen, idle | 18, 22, 14, 47% | 21, 21, 11, 47% | |
+| Relay threads: running; waiting for a CPU, in cores | 57; 50 | 62; 71 | |
+
+The last relay was last because it or its parent waited for a CPU, in 74% of the arena's frames. A p99 that spans several phases is their sum.
+
+**The source decided both runs, not the relays.** I had expected the tree. In `world.toml`, both assigned encoders ran on the host with 37% steal, and omitted layers from 80% of their
+frames, even at 52,000 points, while 38 encoders were idle. The power loss moved the stage to a quiet one by luck. Once the roots stayed with it, from 34 s, viewers of the quiet hosts near the
+stage had 95 to 99% good seconds. A quiet relay no longer inherits its ancestors' steal: hosts with under 10% had the same score at depth 1, 2 and 3.
+
+| Also found | Cause | Change |
+|---|---|---|
+| Viewers 110 and 140 ms away have 30% and 16%, and 52% and 20% on a quiet host | Held frames pass 400 ms, and half of the frames have only the base layer | See [distant-viewers](distant-viewers.md) |
+| 28 relays 140 ms away had no confirmed time | Nine shared each machine, and they polled only each other | Peers at another address come first |
+| Seven of the arena's viewers were admitted and never displayed a frame | Not traced. 900 viewers on one machine, with the harness and the relays stalled, did not reproduce it | |
