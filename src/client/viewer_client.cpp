@@ -273,10 +273,12 @@ void ViewerClient::request_missing_audio(TimePoint now) {
       audio_fetcher_.poll_request(clock_.get_cluster_time(now), get_audio_timing());
   const SessionPool& pool = reconciler_.get_pool();
   if (!capture_time || pool.link.is_congested()) return;
-  // The primary and a trial repair their own audio.
+  // A relay that sends a stream repairs its audio itself.
   const RelaySession* standby = pool.find_best_session([](const RelaySession& session) {
-    return session.get_state() == SessionState::Standby && session.is_confirmed() &&
-           session.get_status().is_media_allowed && !session.get_status().load.is_base_only();
+    return session.get_state() ==
+               (session.is_confirmed() ? SessionState::Standby : SessionState::Trial) &&
+           session.has_status() && session.get_status().is_media_allowed &&
+           !session.get_status().load.is_base_only();
   });
   if (standby) send_control_message(transport_, standby->get_id(), AudioRequest{*capture_time});
 }
@@ -292,7 +294,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   } else if (const auto proof = parse_message<StageProof>(message)) {
     stage_forwarder_.forward_proof(session, *proof);
   } else if (const auto audio = parse_message<AudioResponse>(message)) {
-    if (!session.is_confirmed() || audio->request_id != session.get_request_id()) return;
+    if (audio->stage != get_stage() || !clock_.has_estimate()) return;
     for (const AudioPacket& packet : audio->packets) add_audio_packet(now, packet, true);
   } else if (const auto denial = parse_message<AccessDenial>(message)) {
     reconciler_.handle_denial(now, session, *denial);

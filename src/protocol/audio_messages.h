@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/audio_packet.h"
+#include "core/identity.h"
 #include "protocol/message_codec.h"
 
 // A viewer whose audio is about to run out fetches the missing packets from a standby relay, which
@@ -33,10 +34,9 @@ struct AudioRequest {
 // The oldest requested packets that fit one datagram, one for each capture time, in that order.
 struct AudioResponse {
   static constexpr MessageType type = MessageType::AudioResponse;
-  // Of the accepted JoinRequest. After a stage switch, it identifies the stage of the packets.
-  std::uint32_t request_id = 0;
+  StageName stage;
   std::vector<AudioPacket> packets;
-  static auto get_fields(auto& self) { return std::tie(self.request_id, self.packets); }
+  static auto get_fields(auto& self) { return std::tie(self.stage, self.packets); }
 };
 
 }  // namespace voxcast

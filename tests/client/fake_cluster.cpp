@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/audio_messages.h"
+
 namespace voxcast {
 namespace {
 
@@ -100,8 +102,10 @@ void FakeCluster::run_step() {
     }
   }
   if (get_cluster_time().time_since_epoch() % audio_packet_duration == 0us && has_audio) {
-    relays[0].stores["main"].add_audio(now, get_cluster_time(),
-                                       {1, get_cluster_time() - audio_packet_duration, Bytes(240)});
+    for (FakeRelay& relay : relays) {
+      relay.stores["main"].add_audio(now, get_cluster_time(),
+                                     {1, get_cluster_time() - audio_packet_duration, Bytes(240)});
+    }
   }
   downlink_.delay = link.one_way_delay;
   downlink_.stall_end_time = link.stall_end_time;
@@ -272,6 +276,15 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
     if (!ignores_join_requests) handle_join(id + 1, session, *request);
   } else if (parse_message<StageProofRequest>(message)) {
     ++proof_request_count;
+  } else if (const auto audio_request = parse_message<AudioRequest>(message)) {
+    ++audio_request_count;
+    const RingBuffer<StoredAudio>& audio = session.relay->stores["main"].get_audio();
+    AudioResponse response{"main"};
+    for (auto index = audio.get_begin_index(); index < audio.get_end_index(); ++index) {
+      if (audio[index].packet.capture_time >= audio_request->first_capture_time)
+        response.packets.push_back(audio[index].packet);
+    }
+    send_control_message(*this, id + 1, response);
   } else if (parse_message<DirectoryRequest>(message)) {
     send_directory(id + 1, *session.relay);
   } else if (session.sender) {

@@ -86,7 +86,8 @@ class FakeCluster : public Transport {
   FakeAccessLink link;
   static constexpr std::size_t layer_size = 2000;
   std::size_t base_layer_size = layer_size;
-  bool has_audio = false;  // From the first relay.
+  bool has_audio = false;
+  int audio_request_count = 0;
   bool is_browser = false;
   bool serializes_websockets = false;  // One handshake at a time, as Firefox does for one address.
   bool is_viewer_suspended = false;

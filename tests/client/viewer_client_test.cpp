@@ -1,5 +1,7 @@
 #include "client/viewer_client.h"
 
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "audio/playout/audio_player.h"
@@ -8,19 +10,24 @@
 namespace voxcast {
 namespace {
 
-// Runs for a second, and counts the packets that arrive before the player would conceal them.
-int count_timely_audio_packets(FakeCluster& cluster, Duration output_delay) {
+// Runs for a second, and lists the packets that arrive before the player would conceal them.
+std::vector<ClusterTime> list_timely_audio_packets(FakeCluster& cluster, Duration output_delay) {
   while (cluster.client->poll_audio_packet()) continue;
-  int packet_count = 0;
+  std::vector<ClusterTime> capture_times;
   for (int step = 0; step < 1000; ++step) {
     cluster.run_for(1ms);
     const std::optional<ClusterTime> decode_position =
         cluster.client->get_playout_position(cluster.now + output_delay + audio_lookahead);
     while (const auto packet = cluster.client->poll_audio_packet()) {
-      if (decode_position && packet->capture_time >= *decode_position) ++packet_count;
+      if (decode_position && packet->capture_time >= *decode_position)
+        capture_times.push_back(packet->capture_time);
     }
   }
-  return packet_count;
+  return capture_times;
+}
+
+int count_timely_audio_packets(FakeCluster& cluster, Duration output_delay) {
+  return static_cast<int>(list_timely_audio_packets(cluster, output_delay).size());
 }
 
 class ViewerClientTest : public testing::Test {
@@ -79,6 +86,32 @@ TEST_F(ViewerClientTest, PictureWaitsForASlowAudioDevice) {
   cluster.run_for(3s);
   EXPECT_EQ(count_timely_audio_packets(cluster, output_delay), 50);
   EXPECT_LT(std::chrono::abs(get_sound_lag()), 15ms);
+}
+
+TEST_F(ViewerClientTest, FetchesAudioFromAStandbyWhileAFailoverIsDelayed) {
+  cluster.has_audio = true;
+  cluster.client->set_audio_output_delay(0ms);
+  for (FakeRelay& relay : cluster.relays) relay.source_delay += 60ms;
+  cluster.get_primary_relay().status.frame_jitter = 10ms;  // The viewer waits for its stalls.
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.audio_request_count, 0);
+
+  cluster.get_primary_relay().is_silent = true;
+  const std::vector<ClusterTime> packets = list_timely_audio_packets(cluster, 0ms);
+  const std::set<ClusterTime> capture_times(packets.begin(), packets.end());
+  ASSERT_GE(capture_times.size(), 48U);
+  EXPECT_EQ(*capture_times.rbegin() - *capture_times.begin(),
+            (std::ssize(capture_times) - 1) * audio_packet_duration);
+  EXPECT_LE(cluster.audio_request_count, 8);
+}
+
+TEST_F(ViewerClientTest, StopsRequestingAudioThatHasEnded) {
+  cluster.has_audio = true;
+  for (FakeRelay& relay : cluster.relays) relay.source_delay += 60ms;
+  cluster.run_for(5s);
+  cluster.has_audio = false;
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.audio_request_count, 3);
 }
 
 TEST_F(ViewerClientTest, SoundLagsWhereThePictureCannotWaitForTheDevice) {

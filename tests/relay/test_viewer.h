@@ -2,6 +2,7 @@
 
 #include "cluster/virtual_network.h"
 #include "delivery/media_receiver.h"
+#include "protocol/audio_messages.h"
 #include "protocol/version_check.h"
 #include "security/access_verifier.h"
 
@@ -122,6 +123,7 @@ class TestViewer : public ConnectionHandler {
     if (auto parsed = parse_message<RelayList>(message)) relay_list = *parsed;
     if (auto parsed = parse_message<StageList>(message)) stage_list = *parsed;
     if (auto parsed = parse_message<StageProof>(message)) stage_proof = *parsed;
+    if (auto parsed = parse_message<AudioResponse>(message)) fetched_audio = parsed->packets;
     if (auto parsed = parse_message<AccessDenial>(message)) denial_cause = parsed->cause;
   }
 
@@ -146,6 +148,7 @@ class TestViewer : public ConnectionHandler {
   std::map<MessageType, int> message_counts;
   std::map<ClusterTime, Frame> frames;
   std::set<ClusterTime> audio_times;
+  std::vector<AudioPacket> fetched_audio;  // Of the last AudioResponse.
   bool is_closed = false;
 
  private:

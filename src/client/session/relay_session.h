@@ -65,7 +65,6 @@ class RelaySession {
 
   ConnectionId get_id() const { return id_; }
   TransportKind get_kind() const { return kind_; }
-  std::uint32_t get_request_id() const { return request_.request_id; }
   SessionState get_state() const { return state_; }
   // When the state was requested or, once is_confirmed(), confirmed.
   TimePoint get_state_time() const { return state_time_; }

@@ -2,13 +2,14 @@
 
 #include <map>
 
+#include "core/identity.h"
 #include "transport/transport.h"
 
 namespace voxcast {
 namespace {
 
 // Upper bounds of the fields of an AudioResponse besides the payloads.
-constexpr std::size_t message_header_size = 8, packet_header_size = 16;
+constexpr std::size_t message_header_size = 3 + max_name_size, packet_header_size = 16;
 
 }  // namespace
 

@@ -339,10 +339,9 @@ void ViewerShard::send_status(TimePoint now, ViewerSession& session) {
 void ViewerShard::send_audio(TimePoint now, ViewerSession& session,
                              ClusterTime first_capture_time) {
   const ShardStage* stage = find_stage_configuration(session.stage_id);
-  if (stage == nullptr || !session.accepted_request_id || overload_.get_load().is_base_only())
-    return;
+  if (stage == nullptr || overload_.get_load().is_base_only()) return;
   const AudioResponse response{
-      *session.accepted_request_id,
+      stage->name,
       select_audio_packets(fan_out_.get_audio(stage->id),
                            std::max(first_capture_time, session.get_first_allowed_time(stage)))};
   if (!response.packets.empty() && session.admit_audio_request(now))

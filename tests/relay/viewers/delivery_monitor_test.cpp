@@ -49,6 +49,21 @@ TEST_F(DeliveryMonitorTest, CountsFrequentLateFramesButNotRareOnes) {
   EXPECT_EQ(monitor.get_frame_jitter(stage_id), 40ms);
 }
 
+TEST_F(DeliveryMonitorTest, CountsLateFramesAsStallsOnlyIfAudioIsLateToo) {
+  const auto run_with_audio = [&](Duration audio_lateness) {
+    for (int period = 0; period < 40; ++period) {
+      for (int index = 0; index < 16; ++index)
+        monitor.add_audio(now, stage_id, index < 2 ? 30ms + audio_lateness : 30ms);
+      run_frames(10, {}, 10);
+    }
+    return monitor.get_frame_jitter(stage_id);
+  };
+  EXPECT_EQ(run_with_audio(60ms), 40ms);
+  EXPECT_EQ(run_with_audio(2ms), 2ms);
+  run_frames(60, {}, 10);  // The audio has ended.
+  EXPECT_EQ(monitor.get_frame_jitter(stage_id), 40ms);
+}
+
 TEST_F(DeliveryMonitorTest, CountsOnlyTheLossThatMostStreamsShare) {
   EXPECT_EQ(run_frames(200, {0.2, 0.2, 0.2, 0.2}), 100ms);
   EXPECT_EQ(run_frames(200, {0.2, 0.2, 0.2, 0.2, 0.2, 0, 0, 0}), 100ms);
