@@ -30,9 +30,14 @@ BlockTransmitter::BlockTransmitter(Transport& transport, ConnectionId connection
       channel_(channel) {}
 
 void BlockTransmitter::add_block(const BlockContent& content, const BlockSchedule& schedule) {
-  const FragmentRange fragments{blocks_.get_end_index(), 0,
-                                store_->get_block(content).get_fragment_count()};
-  blocks_.push_back({schedule, fragments.count + extra_repair_allowance, content});
+  BlockEntry& entry = blocks_.push_back({.schedule = schedule, .content = content});
+  if (content.is_private()) {
+    entry.private_block = std::make_unique<OutgoingBlock>();
+    entry.private_block->assign_content(*store_, content);
+  }
+  const FragmentRange fragments{blocks_.get_end_index() - 1, 0,
+                                get_block(entry).get_fragment_count()};
+  entry.repair_allowance = fragments.count + extra_repair_allowance;
   if (fragments.count > max_fragment_count) return abandon_fragments(fragments);
   queues_[content.is_urgent() ? Urgent : Detail].push_back(fragments);
 }
@@ -90,6 +95,7 @@ void BlockTransmitter::add_parity(TimePoint now, RingBuffer<FragmentRange>& queu
                            !entry.content.is_last;
   entry.parity.emplace(data.count, is_deferred ? std::min(row_count, data.count) : row_count);
   if (row_count == 0) return;
+  if (entry.private_block) entry.private_block->expect_parity(entry.parity->get_packet_count());
   if (is_deferred) {
     deferred_parity_ = {data.block_index, data.count, entry.parity->get_packet_count()};
   } else {
@@ -193,6 +199,10 @@ void BlockTransmitter::prefetch_queues() const {
   for (const RingBuffer<FragmentRange>& queue : queues_) queue.prefetch_ends(0);
 }
 
+OutgoingBlock& BlockTransmitter::get_block(const BlockEntry& entry) const {
+  return entry.private_block ? *entry.private_block : store_->get_block(entry.content);
+}
+
 bool BlockTransmitter::is_block_live(TimePoint now, std::uint64_t block_index) const {
   if (!blocks_.contains(block_index)) return false;
   const BlockEntry& entry = blocks_[block_index];
@@ -205,7 +215,7 @@ std::optional<AbandonedLayer> BlockTransmitter::find_layer(const FragmentRange& 
   if (!blocks_.contains(fragments.block_index)) return std::nullopt;
   const BlockContent& content = blocks_[fragments.block_index].content;
   if (!content.frame_index || !store_->has_content(content)) return std::nullopt;
-  const OutgoingBlock& block = store_->get_block(content);
+  const OutgoingBlock& block = get_block(blocks_[fragments.block_index]);
   if (fragments.first_index >= block.get_fragment_count()) return std::nullopt;
   return AbandonedLayer{*content.frame_index, block.get_layer_index(fragments.first_index)};
 }
@@ -217,7 +227,7 @@ void BlockTransmitter::abandon_fragments(const FragmentRange& fragments) {
 std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& fragments,
                                            const Pacing& pacing) {
   static constexpr std::array<std::uint8_t, max_downlink_message_size> zeros{};
-  OutgoingBlock& block = store_->get_block(blocks_[fragments.block_index].content);
+  OutgoingBlock& block = get_block(blocks_[fragments.block_index]);
   MediaPacket packet{
       .channel = channel_,
       .sequence_number = static_cast<std::uint32_t>(initial_sequence_number + sent_packet_end_),
@@ -305,7 +315,7 @@ const BlockTransmitter::Burst* BlockTransmitter::find_sparse_base(TimePoint now)
     const BlockEntry& entry = blocks_[burst.fragments.block_index];
     if (!entry.content.is_urgent()) continue;
     const bool is_repeatable = &burst != &bursts_.back() && now < entry.schedule.repair_deadline &&
-                               store_->get_block(entry.content).get_fragment_count() == 1;
+                               get_block(entry).get_fragment_count() == 1;
     return is_repeatable ? &burst : nullptr;
   }
   return nullptr;

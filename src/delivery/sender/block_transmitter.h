@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 
 #include "delivery/frame_store.h"
@@ -78,9 +79,10 @@ class BlockTransmitter {
  private:
   struct BlockEntry {
     BlockSchedule schedule;
-    std::uint32_t repair_allowance = 0;  // Packets that may still be retransmitted.
+    std::uint32_t repair_allowance = 0;            // Packets that may still be retransmitted.
+    std::unique_ptr<OutgoingBlock> private_block;  // Null for a shared one.
+    std::optional<ParityCoverage> parity;          // Chosen when the block starts to leave.
     BlockContent content;
-    std::optional<ParityCoverage> parity;  // Chosen when the block starts to leave.
   };
   struct FragmentRange {
     std::uint64_t block_index = 0;
@@ -99,6 +101,7 @@ class BlockTransmitter {
   };
   enum Priority { Urgent, Detail, PriorityCount };
 
+  OutgoingBlock& get_block(const BlockEntry& entry) const;
   bool is_block_live(TimePoint now, std::uint64_t block_index) const;
   std::optional<AbandonedLayer> find_layer(const FragmentRange& fragments) const;
   void abandon_fragments(const FragmentRange& fragments);

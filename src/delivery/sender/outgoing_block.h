@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "delivery/wire/block_header.h"
-#include "delivery/wire/media_packet.h"
+#include "delivery/wire/erasure_code.h"
 
 namespace voxcast {
 
@@ -18,7 +18,6 @@ struct TileBlock {
 
   Bytes serialized_header;
   std::vector<ByteSpan> payloads;
-  std::uint64_t hash = 0;
 };
 
 // Names what a block carries, by indices into a FrameStore. It determines the block's bytes.
@@ -33,6 +32,8 @@ struct BlockContent {
   }
   // True for a base layer and for audio alone.
   bool is_urgent() const { return layer_begin == 0; }
+  // A block with hints or tiles is for one viewer.
+  bool is_private() const { return hint_count > 0 || tile_block != nullptr; }
 
   std::optional<std::uint64_t> frame_index;  // Absent for audio alone.
   std::uint8_t layer_begin = 0;
@@ -43,33 +44,22 @@ struct BlockContent {
   std::uint8_t hint_count = 0;
   std::uint8_t audio_count = 0;
   std::uint64_t first_audio_index = 0;
+  std::shared_ptr<const TileBlock> tile_block = {};  // Replaces the slices and the hints.
   DecodedSlices key_slices{};
   DecodedSlices delta_slices{};
   DecodedSlices fast_slices{};
   SliceHints hints{};
-  std::shared_ptr<const TileBlock> tile_block = {};  // Replaces the slices and the hints.
   bool operator==(const BlockContent&) const = default;
 };
 
-class OutgoingBlock;
-
-// The copies of one block's bytes, and its header before serialization.
-struct BlockBuffers {
-  const OutgoingBlock* owner = nullptr;
-  BlockHeader header;
-  std::vector<bool> has_fragment;
-  Bytes messages;                      // One for each fragment, max_downlink_message_size apart.
-  std::vector<Bytes> parity_messages;  // An element is empty until it is needed.
-};
-
-// The media messages of one block, for all senders that chose its content. Each fragment is copied
-// from the FrameStore when it is first needed, so the store must still hold the content then.
+// The media messages of one block. Each fragment is copied from the FrameStore when it is needed,
+// so the store must still hold the content then.
+//
+// A shared block keeps its messages, for all senders that chose its content. A private one keeps
+// none: each fragment passes through one buffer of the thread, which stays in the first-level cache
+// for its parity and its encryption.
 class OutgoingBlock {
  public:
-  // Blocks that share buffers make their copies again after another has used them.
-  explicit OutgoingBlock(std::shared_ptr<BlockBuffers> buffers = std::make_shared<BlockBuffers>())
-      : buffers_(std::move(buffers)) {}
-
   // Keeps the allocations of the previous content.
   void assign_content(const FrameStore& store, const BlockContent& content);
 
@@ -77,46 +67,56 @@ class OutgoingBlock {
   std::uint32_t get_fragment_count() const { return fragment_count_; }
   // Returns the lowest layer that a receiver cannot use without this fragment.
   int get_layer_index(std::uint32_t fragment_index) const;
+  // A private block then computes this many parity fragments while its data is read in order.
+  void expect_parity(std::uint32_t packet_count);
   // The caller overwrites the first media_header_size bytes with its own header. An index from
-  // get_fragment_count() on selects parity, which is also computed only once.
+  // get_fragment_count() on selects parity. The result is valid until the thread's next call.
   MutableByteSpan get_message(std::uint32_t fragment_index);
 
  private:
   struct Part {
     ByteSpan bytes;
-    std::size_t end_offset = 0;
+    std::uint32_t end_offset = 0;
     std::uint8_t layer_index = 0;
   };
 
   void add_frame_parts(const FrameStore& store);
-  void acquire_buffers();
-  MutableByteSpan get_data_message(std::size_t fragment_index);
-  MutableByteSpan get_parity_message(std::size_t fragment_index);
-  void add_layer(const EncodedLayer& layer);
-  void add_payload(ByteSpan payload, std::uint8_t layer_index);
+  void add_layer(const EncodedLayer& layer, BlockHeader& header);
+  void add_payload(ByteSpan payload, std::uint8_t layer_index, BlockHeader& header);
   std::vector<Part>::const_iterator find_part(std::size_t offset) const;
+  std::size_t get_fragment_size(std::size_t fragment_index) const;
+  // Returns the fragment's bytes in output.
+  ByteSpan copy_fragment(std::size_t fragment_index, std::uint8_t* output) const;
+  ByteSpan get_shared_fragment(std::size_t fragment_index);
+  void compute_parity_fragment(std::size_t fragment_index, std::uint8_t* output);
+  MutableByteSpan get_shared_message(std::size_t fragment_index);
+  MutableByteSpan get_private_message(std::size_t fragment_index);
+
+  std::uint32_t fragment_count_ = 0;
+  std::vector<Part> parts_;
+  Bytes serialized_header_;
+
+  // Of a private block.
+  std::vector<FragmentBytes> parity_sums_;  // By group, then by row.
+  std::uint32_t summed_fragment_count_ = 0;
+
+  // Of a shared block.
+  std::vector<bool> has_fragment_;
+  Bytes messages_;                      // One for each fragment, max_downlink_message_size apart.
+  std::vector<Bytes> parity_messages_;  // An element is empty until it is needed.
 
   BlockContent content_;
-  Bytes serialized_header_;
-  std::vector<Part> parts_;
-  std::uint32_t fragment_count_ = 0;
-  std::shared_ptr<BlockBuffers> buffers_;
 };
 
-// The most recently used blocks of one FrameStore. Most viewers without a head pose get one of a
-// few. A block with hints or tiles is nearly always for one viewer, so it displaces none of those,
-// and all such blocks share one set of buffers, which stays in the processor's cache.
+// The most recently used shared blocks of one FrameStore. Most viewers without a head pose get one
+// of a few.
 class BlockCache {
  public:
   // The result is valid until the next call.
   OutgoingBlock& get_block(const FrameStore& store, const BlockContent& content);
 
  private:
-  OutgoingBlock& get_view_block(const FrameStore& store, const BlockContent& content);
-
-  std::vector<std::unique_ptr<OutgoingBlock>> blocks_;       // The most recently used is first.
-  std::vector<std::unique_ptr<OutgoingBlock>> view_blocks_;  // By a hash of the content.
-  std::shared_ptr<BlockBuffers> view_buffers_;
+  std::vector<std::unique_ptr<OutgoingBlock>> blocks_;  // The most recently used is first.
 };
 
 }  // namespace voxcast

@@ -13,27 +13,56 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-// Adds a multiple of term to sum. products has that multiple of each low nibble, then of each high
-// nibble, and is aligned to 16 bytes.
-void add_multiple(const std::uint8_t* products, ByteSpan term, std::uint8_t* sum) {
+// Adds a multiple of term to each of SumCount sums, which share the splitting of term into nibbles.
+// An element of products has that multiple of each low nibble, then of each high nibble, and is
+// aligned to 16 bytes.
+template <std::size_t SumCount>
+void add_to_sums(const std::uint8_t* const* products, ByteSpan term, FragmentBytes* sums) {
   const hn::ScalableTag<std::uint8_t> tag;
-  const auto low_products = hn::LoadDup128(tag, products);
-  const auto high_products = hn::LoadDup128(tag, products + 16);
-  const std::size_t lane_count = hn::Lanes(tag);
-  // The first done_count bytes at offset have been added already.
-  const auto add_vector = [&](std::size_t offset, std::size_t done_count) HWY_ATTR {
-    const auto bytes =
-        hn::IfThenZeroElse(hn::FirstN(tag, done_count), hn::LoadU(tag, term.data() + offset));
-    const auto product =
-        hn::Xor(hn::TableLookupBytes(low_products, hn::And(bytes, hn::Set(tag, 15))),
-                hn::TableLookupBytes(high_products, hn::ShiftRight<4>(bytes)));
-    hn::StoreU(hn::Xor(hn::LoadU(tag, sum + offset), product), tag, sum + offset);
+  const auto load_products = [&](std::size_t row, std::size_t offset) HWY_ATTR {
+    return hn::LoadDup128(tag, products[std::min(row, SumCount - 1)] + offset);
   };
+  // Some targets do not allow arrays of vectors.
+  const auto low0 = load_products(0, 0), high0 = load_products(0, 16), low1 = load_products(1, 0),
+             high1 = load_products(1, 16);
+  const auto low2 = load_products(2, 0), high2 = load_products(2, 16), low3 = load_products(3, 0),
+             high3 = load_products(3, 16);
+  const auto add_vector = [&](std::size_t offset, auto bytes) HWY_ATTR {
+    const auto low_nibbles = hn::And(bytes, hn::Set(tag, 15)),
+               high_nibbles = hn::ShiftRight<4>(bytes);
+    const auto add_product = [&](std::size_t row, auto low_products, auto high_products) HWY_ATTR {
+      if (row >= SumCount) return;
+      std::uint8_t* const sum = sums[row].data() + offset;
+      const auto product = hn::Xor(hn::TableLookupBytes(low_products, low_nibbles),
+                                   hn::TableLookupBytes(high_products, high_nibbles));
+      hn::StoreU(hn::Xor(hn::LoadU(tag, sum), product), tag, sum);
+    };
+    add_product(0, low0, high0);
+    add_product(1, low1, high1);
+    add_product(2, low2, high2);
+    add_product(3, low3, high3);
+  };
+  const std::size_t lane_count = hn::Lanes(tag);
   std::size_t index = 0;
-  for (; index + lane_count <= term.size(); index += lane_count) add_vector(index, 0);
-  if (index > 0) return add_vector(term.size() - lane_count, index + lane_count - term.size());
-  for (; index < term.size(); ++index)
-    sum[index] ^= products[term[index] & 15] ^ products[16 + (term[index] >> 4)];
+  for (; index + lane_count <= term.size(); index += lane_count)
+    add_vector(index, hn::LoadU(tag, term.data() + index));
+  if (index > 0) {
+    // The last vector overlaps bytes that have been added already.
+    const std::size_t offset = term.size() - lane_count;
+    return add_vector(offset, hn::IfThenZeroElse(hn::FirstN(tag, index - offset),
+                                                 hn::LoadU(tag, term.data() + offset)));
+  }
+  for (; index < term.size(); ++index) {
+    for (std::size_t row = 0; row < SumCount; ++row)
+      sums[row][index] ^= products[row][term[index] & 15] ^ products[row][16 + (term[index] >> 4)];
+  }
+}
+
+void add_multiples(const std::uint8_t* const* products, ByteSpan term,
+                   std::span<FragmentBytes> sums) {
+  std::size_t row = 0;
+  for (; row + 4 <= sums.size(); row += 4) add_to_sums<4>(products + row, term, &sums[row]);
+  for (; row < sums.size(); ++row) add_to_sums<1>(products + row, term, &sums[row]);
 }
 
 }  // namespace
@@ -44,7 +73,7 @@ HWY_AFTER_NAMESPACE();
 namespace voxcast {
 namespace {
 
-HWY_EXPORT(add_multiple);
+HWY_EXPORT(add_multiples);
 
 constexpr int nonzero_element_count = 255;
 static_assert(max_parity_column_count + max_parity_row_count <= 256);
@@ -109,10 +138,10 @@ void add_bytes(ByteSpan addend, FragmentBytes& sum) {
 // Returns the sum of terms[index] * 2^get_exponent(index).
 template <typename Terms, typename GetExponent>
 FragmentBytes combine_terms(const Terms& terms, GetExponent get_exponent) {
-  alignas(64) FragmentBytes sum{};
+  FragmentBytes sum{};
   for (std::size_t index = 0; index < terms.size(); ++index) {
-    HWY_DYNAMIC_DISPATCH(add_multiple)
-    (get_products(get_exponent(index)).bytes.data(), terms[index], sum.data());
+    const std::uint8_t* const products = get_products(get_exponent(index)).bytes.data();
+    HWY_DYNAMIC_DISPATCH(add_multiples)(&products, terms[index], {&sum, 1});
   }
   return sum;
 }
@@ -133,6 +162,16 @@ FragmentBytes compute_parity(std::size_t row_index, std::span<const ByteSpan> co
   return combine_terms(columns, [&](std::size_t column_index) {
     return -get_sum_logarithm(get_row_element(row_index), column_index);
   });
+}
+
+void add_parity_column(std::size_t column_index, ByteSpan column, std::size_t first_row_index,
+                       std::span<FragmentBytes> sums) {
+  std::array<const std::uint8_t*, max_parity_row_count> products;
+  for (std::size_t offset = 0; offset < sums.size(); ++offset)
+    products[offset] =
+        get_products(-get_sum_logarithm(get_row_element(first_row_index + offset), column_index))
+            .bytes.data();
+  HWY_DYNAMIC_DISPATCH(add_multiples)(products.data(), column, sums);
 }
 
 std::vector<FragmentBytes> recover_columns(std::span<const ByteSpan> columns,

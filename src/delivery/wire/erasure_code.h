@@ -11,7 +11,8 @@
 // columns, and a row does not depend on how many others are sent.
 namespace voxcast {
 
-using FragmentBytes = std::array<std::uint8_t, fragment_size>;
+// Vectors that span two cache lines would take twice as long.
+struct alignas(64) FragmentBytes : std::array<std::uint8_t, fragment_size> {};
 
 struct ParityFragment {
   std::size_t row_index = 0;  // Below max_parity_row_count.
@@ -20,6 +21,11 @@ struct ParityFragment {
 
 // columns has at most max_parity_column_count elements. Each counts as padded with zeros.
 FragmentBytes compute_parity(std::size_t row_index, std::span<const ByteSpan> columns);
+
+// Adds one column's terms to the sums of consecutive rows, from first_row_index on. After all
+// columns, a sum that started at zero is the row's parity.
+void add_parity_column(std::size_t column_index, ByteSpan column, std::size_t first_row_index,
+                       std::span<FragmentBytes> sums);
 
 // Returns the contents of the empty elements of columns, in order. rows has one element for each of
 // them, and no row_index twice.

@@ -84,6 +84,45 @@ TEST(OutgoingBlock, ParityReplacesExactlyAsManyLostFragmentsInAnyOrder) {
   }
 }
 
+TEST(OutgoingBlock, APrivateBlockSumsItsParityAsItsDataIsRead) {
+  Random random(1);
+  for (const auto& [size, row_count] :
+       {std::pair(20, 1), std::pair(5000, 3), std::pair(70'000, 9), std::pair(200'000, 32)}) {
+    EncodedLayer layer = *make_test_layer(1, 0, 0);
+    layer.slices[0].key_payload.resize(size);
+    for (std::uint8_t& byte : layer.slices[0].key_payload)
+      byte = static_cast<std::uint8_t>(random.draw_bits());
+    FrameStore store;
+    store.add_layer({}, test_start_time, std::make_shared<EncodedLayer>(layer));
+    BlockContent content{.frame_index = 0, .hint_count = 2};
+    content.add_unit(make_frame_unit(layer, 0, Form::Key));
+    OutgoingBlock block;
+    block.assign_content(store, content);
+    const std::size_t data_count = block.get_fragment_count(),
+                      group_count = count_parity_groups(data_count);
+    block.expect_parity(row_count * group_count);
+    const auto read_fragment = [&](std::size_t index) {
+      const ByteSpan fragment = block.get_message(index).subspan(media_header_size);
+      return Bytes(fragment.begin(), fragment.end());
+    };
+    std::vector<Bytes> fragments;
+    for (std::size_t index = 0; index < data_count + row_count * group_count; ++index) {
+      fragments.push_back(read_fragment(index));
+      // A repair between two bursts adds nothing to the sums.
+      EXPECT_EQ(read_fragment(index / 2), fragments[index / 2]);
+    }
+    for (std::size_t index = data_count; index < fragments.size(); ++index) {
+      const ParityPosition position = locate_parity(index, data_count);
+      std::vector<ByteSpan> columns;
+      for (std::size_t column = position.group_index; column < data_count; column += group_count)
+        columns.emplace_back(fragments[column]);
+      const FragmentBytes expected = compute_parity(position.row_index, columns);
+      EXPECT_EQ(fragments[index], Bytes(expected.begin(), expected.begin() + columns[0].size()));
+      EXPECT_EQ(read_fragment(index), fragments[index]);
+    }
+  }
+}
+
 TEST(BlockCache, ReturnsTheRequestedUnitsOnHitsAndAfterEvictions) {
   FrameStore store;
   for (int index = 0; index < 2 * test_layer_count; ++index) {
