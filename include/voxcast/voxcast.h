@@ -233,7 +233,7 @@ typedef struct voxcast_calibration {
   uint16_t width, height;
   float focal_x, focal_y, center_x, center_y; /* In pixels. */
   float depth_unit_m;
-  float camera_to_stage[12]; /* A row-major 3x4 matrix. */
+  float camera_to_stage[12]; /* A row-major 3x4 matrix, or all zeros if the pose is unknown. */
 } voxcast_calibration;
 
 typedef struct voxcast_rig_status {

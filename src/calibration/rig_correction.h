@@ -26,9 +26,10 @@ struct RigCorrection {
   bool operator==(const RigCorrection&) const = default;
 };
 
+inline constexpr float typical_depth_m = 4;
+
 inline std::array<float, depth_term_count> get_depth_terms(float slope_x, float slope_y,
                                                            float depth_m) {
-  constexpr float typical_depth_m = 4;
   return {1,
           slope_x,
           slope_y,
@@ -36,6 +37,14 @@ inline std::array<float, depth_term_count> get_depth_terms(float slope_x, float 
           slope_x * slope_y,
           slope_y * slope_y,
           depth_m - typical_depth_m};
+}
+
+// Returns the correction that multiplies each depth by 1 + scale_error, and then adds offset_m.
+inline RigCorrection make_depth_correction(float offset_m, float scale_error) {
+  RigCorrection correction;
+  correction.geometry[pose_parameter_count] = offset_m + typical_depth_m * scale_error;
+  correction.geometry.back() = scale_error;
+  return correction;
 }
 
 // Leaves an orthographic image unchanged.

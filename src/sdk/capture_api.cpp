@@ -4,23 +4,17 @@
 #include <unistd.h>
 
 #include <climits>
-#include <mutex>
 #include <thread>
 
-#include <fmt/format.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "calibration/camera_validation.h"
-#include "calibration/image_rectifier.h"
 #include "client/native/atomic_snapshot.h"
 #include "config/config_file.h"
+#include "node/roles/camera_rig.h"
 #include "node/roles/rig_hosting.h"
-#include "rig/rig_server.h"
-#include "runtime/clock.h"
 #include "runtime/file.h"
 #include "sdk/api_errors.h"
-#include "sdk/capture_time_converter.h"
 
 using namespace voxcast;
 
@@ -63,17 +57,15 @@ struct voxcast_rig {
       : audio_(std::move(audio)),
         process_(std::move(process)),
         host_(*process_),
-        server_(make_rig_server(host_, {.audio_source = audio_.source})) {
+        camera_(host_, audio_.source) {
     process_->get_loop().start_periodic_timer(status_interval, [this](TimePoint) {
-      const RigServerStatus status = server_->get_status();
+      const RigServerStatus status = camera_.get_server().get_status();
       status_.store({status.is_synchronized, static_cast<uint32_t>(status.subscriber_count),
                      status.image_count});
     });
     thread_ = std::thread([this] {
-      run_rig_server(host_, *server_);
+      camera_.run_server();
       status_.store({});
-      const std::scoped_lock lock(mutex_);
-      exit_status_ = process_->get_exit_status();
     });
   }
 
@@ -82,41 +74,7 @@ struct voxcast_rig {
     thread_.join();
   }
 
-  // An image that the network thread has not sent yet is replaced, so no queue can grow.
-  Status publish_image(TimePoint capture_time, RigImage image) {
-    const std::scoped_lock lock(mutex_);
-    const ClockReading clocks = read_clocks();
-    const TimePoint call_time = clocks.system_time;
-    VOXCAST_RETURN_IF_ERROR(exit_status_);
-    if (capture_time <= newest_capture_time_ || capture_time > call_time) {
-      return make_error(ErrorCode::InvalidInput,
-                        fmt::format("capture_time_us {} must exceed the previous one and be at "
-                                    "most voxcast_get_time_us(), {}",
-                                    capture_time.time_since_epoch().count(),
-                                    call_time.time_since_epoch().count()));
-    }
-    if (!pending_image_) process_->get_loop().post([this](TimePoint) { send_pending_image(); });
-    pending_image_ = std::move(image);
-    newest_capture_time_ = capture_time;
-    pending_capture_time_ = time_converter_.convert_time(clocks, capture_time);
-    return {};
-  }
-
-  Result<RigImage> rectify_images(const RawCalibration& calibration, const uint16_t* depths,
-                                  const uint8_t* colors) {
-    const std::scoped_lock lock(rectifier_mutex_);
-    if (!rectifier_ || rectifier_->get_calibration() != calibration) {
-      Result<ImageRectifier> rectifier = ImageRectifier::create(calibration);
-      VOXCAST_RETURN_IF_ERROR(rectifier);
-      rectifier_ = *std::move(rectifier);
-    }
-    const auto count_pixels = [](const LensCalibration& lens) {
-      return std::size_t{lens.width} * lens.height;
-    };
-    return rectifier_->rectify_images(
-        {depths, count_pixels(calibration.depth)},
-        {reinterpret_cast<const Color*>(colors), count_pixels(calibration.color)});
-  }
+  CameraRig& get_camera() { return camera_; }
 
   Status publish_audio(ByteSpan samples) const {
     if (!audio_.write_end.is_open()) {
@@ -137,27 +95,11 @@ struct voxcast_rig {
  private:
   static constexpr Duration status_interval = 50ms;
 
-  void send_pending_image() {
-    std::unique_lock lock(mutex_);
-    const std::optional<RigImage> image = std::exchange(pending_image_, std::nullopt);
-    const TimePoint capture_time = pending_capture_time_;
-    lock.unlock();
-    server_->publish_camera_image(get_monotonic_time(), capture_time, *image);
-  }
-
   AudioInput audio_;
-  std::mutex rectifier_mutex_;
-  std::optional<ImageRectifier> rectifier_;
   std::unique_ptr<NodeProcess> process_;
   RoleHost host_;
-  std::unique_ptr<RigServer> server_;
+  CameraRig camera_;
   AtomicSnapshot<voxcast_rig_status> status_;
-  std::mutex mutex_;
-  Status exit_status_;
-  std::optional<RigImage> pending_image_;
-  TimePoint pending_capture_time_;
-  TimePoint newest_capture_time_ = TimePoint::min();  // On the API's clock.
-  CaptureTimeConverter time_converter_;
   std::thread thread_;
 };
 
@@ -201,12 +143,8 @@ voxcast_result voxcast_rig_publish_image(voxcast_rig* rig, int64_t capture_time_
                                    .center_y = calibration->center_y,
                                    .depth_unit_m = calibration->depth_unit_m,
                                    .camera_to_stage = std::to_array(calibration->camera_to_stage)};
-    VOXCAST_RETURN_IF_ERROR(validate_camera(camera));
-    const std::size_t pixel_count = std::size_t{camera.width} * camera.height;
-    auto image = make_rig_image(camera, {depths, pixel_count},
-                                {reinterpret_cast<const Color*>(colors), pixel_count});
-    VOXCAST_RETURN_IF_ERROR(image);
-    return rig->publish_image(TimePoint(Duration(capture_time_us)), *std::move(image));
+    return rig->get_camera().publish_image(TimePoint(Duration(capture_time_us)), camera, depths,
+                                           reinterpret_cast<const Color*>(colors));
   });
 }
 
@@ -216,13 +154,12 @@ voxcast_result voxcast_rig_publish_raw_images(voxcast_rig* rig, int64_t capture_
   return run_api_call([&]() -> Status {
     if (!calibration || !depths || !colors)
       return make_error(ErrorCode::InvalidInput, "calibration, depths and colors must not be null");
-    auto image =
-        rig->rectify_images({convert_lens(calibration->depth), convert_lens(calibration->color),
-                             calibration->depth_unit_m, std::to_array(calibration->depth_to_stage),
-                             std::to_array(calibration->depth_to_color)},
-                            depths, colors);
-    VOXCAST_RETURN_IF_ERROR(image);
-    return rig->publish_image(TimePoint(Duration(capture_time_us)), *std::move(image));
+    return rig->get_camera().publish_raw_images(
+        TimePoint(Duration(capture_time_us)),
+        {convert_lens(calibration->depth), convert_lens(calibration->color),
+         calibration->depth_unit_m, std::to_array(calibration->depth_to_stage),
+         std::to_array(calibration->depth_to_color)},
+        depths, reinterpret_cast<const Color*>(colors));
   });
 }
 

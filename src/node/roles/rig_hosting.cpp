@@ -16,6 +16,8 @@ namespace {
 constexpr const char* correction_file_name = "correction.bin";
 constexpr const char* background_file_name = "background.bin";
 
+}  // namespace
+
 nlohmann::json describe_rig(RigServer& server) {
   const RigServerStatus status = server.get_status();
   return {{"subscriber_count", status.subscriber_count},
@@ -27,8 +29,6 @@ nlohmann::json describe_rig(RigServer& server) {
           {"error", status.source_error.empty() ? server.get_corrector().get_view_error()
                                                 : status.source_error}};
 }
-
-}  // namespace
 
 std::unique_ptr<RigServer> make_rig_server(RoleHost& host, RigServerOptions options) {
   options.node_name = host.get_process().get_node().name;

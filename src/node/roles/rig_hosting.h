@@ -13,6 +13,8 @@ std::unique_ptr<RigServer> make_rig_server(RoleHost& host, RigServerOptions opti
 void persist_calibration(RoleHost& host, ImageCorrector& corrector);
 // Returns null for audio = "none" or "driver".
 Result<std::unique_ptr<AudioSource>> open_audio_source(const RigConfig& rig);
+// Returns the rig's members of the node's status.
+nlohmann::json describe_rig(RigServer& server);
 // Returns when server has drained.
 void run_rig_server(RoleHost& host, RigServer& server);
 

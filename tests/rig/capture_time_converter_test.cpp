@@ -1,4 +1,4 @@
-#include "sdk/capture_time_converter.h"
+#include "rig/capture_time_converter.h"
 
 #include <gtest/gtest.h>
 
