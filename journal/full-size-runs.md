@@ -8,6 +8,8 @@ Each question was written before its machines were started. `benchmarks/cluster/
    because stalled relays shed layers for their subtrees. Shedding by lag and the choice of parents by delay were built for that, and tried only against emulated stalls.
 2. **What breaks in `world.toml` when regions have many machines?** On one machine a region has at most seven relays, and all clocks are one clock. The same 62 machines answer that
    for 20,000 to 25,000 viewers, with a real time service, before 50,000 need twice as many.
+3. **Do tiles encode 3 to 5 million voxels on 40 machines of four cores, and who is last?** One machine has 32 cores for a job of about 60, and its loopback hides the 6 Gbit/s of rig images.
+   It takes the 40 encoders, 8 rig hosts, and 11 machines for the relays, viewers and archive.
 
 ## Questions 1 and 2: commit 4f768196
 
@@ -17,7 +19,7 @@ the hosts delayed the load generators of 29% and 18% of the viewers. Tunnels bet
 | 20,000 viewers | `arena.toml` | `world.toml` |
 |---|---|---|
 | Steal of the audience hosts: mean; most | 14%; 46% | 11%; 47% |
-| Steal of the rig hosts; of the host with the assigned encoders | 6% and 51%; not recorded | 6%; 37% |
+| Steal of the rig hosts; of the hosts with the assigned encoders | 6% and 51%; 29% and 10% | 6%; 37% |
 | Good seconds: all; the valid parts | **28%; 31%** | **54%; 59%** |
 | P1, P2, P4, admission, evictions | Hold | Hold |
 | P3, ms; P5, fps | **3,187; 0** | **2,153; 0** |

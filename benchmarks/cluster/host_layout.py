@@ -9,7 +9,7 @@ import math
 import re
 import sys
 from dataclasses import dataclass
-from itertools import accumulate, pairwise
+from itertools import accumulate, islice, pairwise
 from typing import Any
 
 FIRST_PORT = 7000
@@ -61,16 +61,18 @@ def plan_subregions(
 
     The hosts of a region form a tree, with its leaves first. The rig host's viewers use the first audience host.
     """
-    if len(root_hosts) != len(regions):
-        sys.exit(f"--root-hosts has {len(root_hosts)} values; expected {len(regions)}, one for each region")
+    if len(root_hosts) == len(regions):
+        root_hosts = [host for host in root_hosts for _ in range(ROOT_RELAY_COUNT)]
+    if len(root_hosts) != ROOT_RELAY_COUNT * len(regions):
+        sys.exit(f"--root-hosts has {len(root_hosts)} values; expected 1 or {ROOT_RELAY_COUNT} for each of {len(regions)} regions")
     part_counts = [part_count for _, part_count in list_parts(len(audience_hosts))]
     viewer_fractions = iter([2 / part_counts[0], *(1 / count for count in part_counts[2:])])
     host_counts = divide_count(part_counts[-1], list_weights(regions, "viewer_fraction"))
     host_counts[0] += FIRST_PART_SPLIT_COUNT - 1
     relay_counts = divide_count(relay_count, list_weights(regions, "relay_fraction"))
-    hosts = iter(audience_hosts)
+    hosts, remaining_roots = iter(audience_hosts), iter(root_hosts)
     audience_regions, root_regions = [], []
-    for region, root_host, host_count, region_relay_count in zip(regions, root_hosts, host_counts, relay_counts):
+    for region, host_count, region_relay_count in zip(regions, host_counts, relay_counts):
         max_host_count = region_relay_count - ROOT_RELAY_COUNT
         if not 0 < host_count <= max_host_count:
             sys.exit(f"region {region['name']} gets {host_count} hosts; expected 1 to {max_host_count}")
@@ -78,7 +80,7 @@ def plan_subregions(
         for index in range(host_count):
             names.append(f"{names[index // SUBREGIONS_PER_HOST]}/{index + 1}")
         delay_ms = region.get("backbone_delay_ms", 0)
-        root_regions.append(Region(names[0], delay_ms, [root_host] * ROOT_RELAY_COUNT, 0))
+        root_regions.append(Region(names[0], delay_ms, list(islice(remaining_roots, ROOT_RELAY_COUNT)), 0))
         for name, count in zip(reversed(names), sorted(divide_count(max_host_count, [1] * host_count))):
             audience_regions.append(Region(name, delay_ms, [next(hosts)] * count, next(viewer_fractions)))
     return audience_regions + root_regions
