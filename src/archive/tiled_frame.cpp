@@ -32,11 +32,11 @@ Duration compute_join_tolerance(const Segment& segment) {
 
 ByteSpan get_header_payload(const ArchivedFrame& frame) { return frame[0]->slices[0].key_payload; }
 
-// The base stream of a stage with tiles has no further layers.
+// The base stream of a stage with tiles has no further layers. Earlier bitstreams have no tiles.
 bool expects_tiles(const ArchivedFrame& layers) {
   if (layers[0]->full_layer_count != 1) return false;
   const Result<int> version = read_bitstream_version(get_header_payload(layers));
-  return version && *version >= 3;
+  return !version || *version >= 3;
 }
 
 // Returns the least count such that the tiles that lack at most that many layers cover the stage.
