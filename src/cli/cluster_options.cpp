@@ -47,14 +47,13 @@ void add_layout_options(CLI::App& group, ClusterDirectoryOptions& options) {
           .add_option("--set-area", layout.rig.set_area_m2,
                       "Surface of the generated risers, drums and amplifiers, in square meters")
           ->check(CLI::Range(0.0, max_generated_set_area_m2));
-  CLI::Option* const recording =
-      group
-          .add_option(
-              "--recording", options.recording_path,
-              "Loop a PLY file, a directory of them or a TUM RGB-D directory instead of the "
-              "generated scene")
-          ->check(CLI::ExistingPath)
-          ->excludes(performers, set_area);
+  CLI::Option* const recording = group
+                                     .add_option("--recording", options.recording_path,
+                                                 "Loop a PLY file, a directory of them, a TUM "
+                                                 "RGB-D directory or a .vxc file instead of the "
+                                                 "generated scene")
+                                     ->check(CLI::ExistingPath)
+                                     ->excludes(performers, set_area);
   RecordingPlacement& placement = layout.rig.recording;
   const std::map<std::string, double> unit_sizes_m = {{"m", 1}, {"cm", 0.01}, {"mm", 0.001}};
   group

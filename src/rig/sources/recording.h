@@ -20,5 +20,7 @@ std::unique_ptr<ImageSource> make_recording_source(std::unique_ptr<Recording> re
 
 Result<std::unique_ptr<Recording>> open_ply_recording(const RecordingOptions& options);
 Result<std::unique_ptr<Recording>> open_rgbd_recording(const RecordingOptions& options);
+// Plays the frames of a .vxc file, without its sound.
+Result<std::unique_ptr<Recording>> open_vxc_recording(const RecordingOptions& options);
 
 }  // namespace voxcast

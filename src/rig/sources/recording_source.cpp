@@ -114,13 +114,16 @@ Result<std::unique_ptr<ImageSource>> open_recording_source(const RecordingOption
   if (options.inputs.empty()) return make_error(ErrorCode::InvalidInput, "inputs is empty");
   VOXCAST_RETURN_IF_ERROR(check_positive("frame_rate_hz", options.frame_rate_hz));
   const bool is_rgbd = options.inputs.size() == 1 && is_rgbd_directory(options.inputs.front());
-  auto recording = is_rgbd ? open_rgbd_recording(options) : open_ply_recording(options);
-  if (!recording && std::ranges::any_of(options.inputs, has_unknown_extension)) {
-    return make_error(
-        recording.error().code,
-        recording.error().message +
-            "; a recording is PLY files, a directory of them, or a directory of RGB-D "
-            "images. `voxcast decode` converts a .vxc file to PLY files");
+  const bool is_vxc = options.inputs.size() == 1 &&
+                      boost::iequals(options.inputs.front().extension().string(), ".vxc");
+  auto recording = is_vxc    ? open_vxc_recording(options)
+                   : is_rgbd ? open_rgbd_recording(options)
+                             : open_ply_recording(options);
+  if (!recording && !is_vxc && std::ranges::any_of(options.inputs, has_unknown_extension)) {
+    return make_error(recording.error().code,
+                      recording.error().message +
+                          "; a recording is PLY files, a directory of them, a directory of RGB-D "
+                          "images, or one .vxc file");
   }
   VOXCAST_RETURN_IF_ERROR(recording);
   return make_recording_source(*std::move(recording));
