@@ -50,7 +50,7 @@ void ViewerClient::update_time_shift(TimePoint now) {
   const RelaySession* primary = reconciler_.get_primary();
   if (primary != nullptr && primary->has_status())
     statistics_.can_rewind = primary->get_status().allows_rewind;
-  time_shift_.set_relay(primary != nullptr ? primary->get_id() : 0,
+  time_shift_.set_relay(primary != nullptr ? primary->get_id() : 0, statistics_.round_trip_time,
                         primary != nullptr && primary->is_confirmed() && statistics_.can_rewind);
   statistics_.can_rewind |= options_.part_reader != nullptr;
   if (clock_.has_estimate()) {

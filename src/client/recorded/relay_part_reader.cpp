@@ -25,20 +25,14 @@ Error make_refusal_error(PartRefusalCause cause) {
 
 }  // namespace
 
-void RelayPartReader::reset_transfer(Transfer& transfer) {
-  const std::uint32_t size = transfer.read.size;
-  transfer.fragments.assign(size > 0 ? count_fragments(size) : max_request_fragment_count,
-                            FragmentState::Missing);
-  transfer.missing_count = transfer.fragments.size();
-  transfer.received_count = 0;
-  transfer.part_hash.reset();
-}
-
 void RelayPartReader::start_read(TimePoint /*now*/, const PartRead& read) {
   const auto position =
       std::ranges::upper_bound(transfers_, read.due_time, {},
                                [](const Transfer& transfer) { return transfer.read.due_time; });
-  reset_transfer(*transfers_.insert(position, {read}));
+  Transfer& transfer = *transfers_.insert(position, {read});
+  const std::size_t guessed_size = read.part.is_timeline() ? 0 : head_size_ + head_size_ / 8;
+  transfer.missing_count = count_fragments(read.size > 0 ? read.size : guessed_size);
+  transfer.fragments.assign(transfer.missing_count, FragmentState::Missing);
 }
 
 // Its requests stay in flight, since their answers still take the link.
@@ -46,10 +40,10 @@ void RelayPartReader::cancel_read(ReadId id) {
   std::erase_if(transfers_, [&](const Transfer& transfer) { return transfer.read.id == id; });
 }
 
-void RelayPartReader::set_connection(ConnectionId connection) {
+void RelayPartReader::set_connection(ConnectionId connection, Duration round_trip_time) {
   if (std::exchange(connection_, connection) == connection) return;
   while (!requests_.empty()) end_request(0, false);
-  window_ = {};
+  window_ = TransferWindow(round_trip_time);
   detail_retry_time_ = TimePoint::min();
   for (Transfer& transfer : transfers_) transfer.retry_time = TimePoint::min();
 }
@@ -132,6 +126,7 @@ bool RelayPartReader::accept_version(TimePoint now, Transfer& transfer,
   }
   transfer.part_hash = header.part_hash;
   transfer.first_byte_time = now;
+  if (read.part.part_index == PartId::head_index) head_size_ = header.part_size;
   transfer.bytes.resize(read.size > 0 ? read.size : header.part_size);
   transfer.fragments.resize(count_fragments(transfer.bytes.size()), FragmentState::Missing);
   transfer.missing_count = std::ranges::count(transfer.fragments, FragmentState::Missing);
@@ -141,12 +136,15 @@ bool RelayPartReader::accept_version(TimePoint now, Transfer& transfer,
 void RelayPartReader::handle_refusal(TimePoint now, std::size_t request_index,
                                      const PartRefusal& refusal) {
   Transfer* transfer = find_transfer(requests_[request_index].read_id);
+  const bool is_first_request = requests_[request_index].first_fragment == 0;
+  window_.record_refusal(requests_[request_index].fragment_count * part_fragment_size);
   end_request(request_index, false);
   if (transfer == nullptr) return;
   const Duration delay = std::clamp<Duration>(refusal.retry_delay, 1ms, max_retry_delay);
   if (refusal.cause == PartRefusalCause::Fetching) {
     // The first repetition is immediate, since the refusal and it take a round trip.
-    transfer->retry_time = now + delay * std::min(transfer->refusal_count++, 20) / 2;
+    if (is_first_request) ++transfer->refusal_count;
+    transfer->retry_time = now + delay * std::clamp(transfer->refusal_count - 1, 0, 20) / 2;
   } else if (refusal.cause == PartRefusalCause::RateLimited) {
     (transfer->read.part.is_detail() ? detail_retry_time_ : transfer->retry_time) = now + delay;
   } else {
@@ -202,10 +200,10 @@ void RelayPartReader::handle_timeout(TimePoint now) {
   send_requests(now);
 }
 
-// Until the relay is known to have a part, one request at a time asks for it.
+// While the relay fetches a part, one request at a time asks for it.
 TimePoint RelayPartReader::get_ready_time(const Transfer& transfer) const {
-  if (transfer.missing_count == 0 ||
-      (!transfer.part_hash && transfer.missing_count < transfer.fragments.size()))
+  if (transfer.missing_count == 0 || (!transfer.part_hash && transfer.refusal_count > 1 &&
+                                      transfer.missing_count < transfer.fragments.size()))
     return no_timeout;
   return std::max(transfer.retry_time,
                   transfer.read.part.is_detail() ? detail_retry_time_ : TimePoint::min());
@@ -222,7 +220,7 @@ void RelayPartReader::send_requests(TimePoint now) {
       const auto first_index = static_cast<std::size_t>(fragment - transfer.fragments.begin());
       std::size_t count = 0;
       for (; fragment != transfer.fragments.end() && *fragment == FragmentState::Missing &&
-             count < (transfer.read.part.is_timeline() && !transfer.part_hash ? 1 : max_count);
+             count < max_count;
            ++fragment, ++count)
         *fragment = FragmentState::Requested;
       transfer.missing_count -= count;

@@ -22,7 +22,7 @@ class RelayPartReader : public PartReader, public StateMachine {
   std::uint32_t get_max_gap_size() const override { return part_fragment_size; }
 
   // Reads continue on the new connection, and wait while it is 0.
-  void set_connection(ConnectionId connection);
+  void set_connection(ConnectionId connection, Duration round_trip_time);
   // Returns false unless message is a PartFragment or a PartRefusal.
   bool handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
   std::optional<PartReadResult> poll_result();
@@ -35,7 +35,7 @@ class RelayPartReader : public PartReader, public StateMachine {
   struct Transfer {
     PartRead read;
     Bytes bytes;
-    // One request's worth, until the first answer states the size of a whole part.
+    // For a whole part, their count is a guess until the first answer states its size.
     std::vector<FragmentState> fragments;
     std::size_t missing_count = 0, received_count = 0;
     std::optional<std::uint32_t> part_hash;
@@ -51,7 +51,6 @@ class RelayPartReader : public PartReader, public StateMachine {
     TimePoint loss_time = no_timeout;  // Set once a later fragment has arrived.
   };
 
-  static void reset_transfer(Transfer& transfer);
   Transfer* find_transfer(ReadId id);
   void handle_fragment(TimePoint now, std::size_t request_index, const PartFragmentHeader& header,
                        ByteSpan payload);
@@ -70,6 +69,7 @@ class RelayPartReader : public PartReader, public StateMachine {
   std::deque<Request> requests_;     // In the order of sending.
   std::size_t in_flight_size_ = 0;
   std::uint32_t last_request_id_ = 0;
+  std::size_t head_size_ = max_request_fragment_count * part_fragment_size;  // Of the last head.
   TimePoint answer_time_ = TimePoint::min();
   TimePoint detail_retry_time_ = TimePoint::min();  // The relay's rate limit covers all detail.
   std::deque<PartReadResult> results_;

@@ -8,9 +8,10 @@
 namespace voxcast {
 namespace {
 
-constexpr int max_head_read_count = 2;
-// Two overlap, so that the link is not idle for a round trip between them.
-constexpr int max_download_count = 2;
+// Of heads and of detail. They overlap, so that the link is not idle for a round trip between them.
+constexpr int min_concurrent_count = 2;
+// One more is in progress, and one more segment has detail, for each such part of the latency.
+constexpr Duration latency_per_segment = 300ms, max_latency = 1200ms;
 // A head is more urgent than the detail of the segments before it, up to this distance.
 constexpr Duration head_precedence = 2500ms;
 constexpr Duration read_retry_delay = 500ms;
@@ -35,6 +36,9 @@ void SegmentLoader::load_segments(TimePoint now, const ShowTimeline& timeline,
     return is_obsolete;
   });
   next_timeout_ = no_timeout;
+  const auto extra_count = static_cast<int>(latency_ / latency_per_segment);
+  const int max_concurrent_count = min_concurrent_count + extra_count;
+  const Duration download_timeout = max_download_duration + 2 * latency_;
   int head_read_count = 0, download_count = 0;
   std::size_t detail_count = 0;
   bool lacks_earlier_head = false;
@@ -46,26 +50,28 @@ void SegmentLoader::load_segments(TimePoint now, const ShowTimeline& timeline,
     if (entry.on_air_ranges.empty()) entry.on_air_ranges = timeline.list_segment_ranges(index);
     if (!entry.segment) {
       lacks_earlier_head = true;
-      // Nothing competes with the head of the first picture.
-      if (++head_read_count > (count == 1 ? 1 : max_head_read_count)) break;
+      // On an unknown link, nothing competes with the head of the first picture.
+      if (++head_read_count > (count == 1 && !link_rate_ ? 1 : max_concurrent_count)) break;
       if (now < entry.retry_time) {
         next_timeout_ = std::min(next_timeout_, entry.retry_time);
       } else if (!std::exchange(entry.is_head_requested, true)) {
-        reads_[allocate_read_id()] = {index};
+        reads_[allocate_read_id()] = {.segment_index = index, .start_time = now};
         reader_.start_read(
             now, {last_read_id_, {index}, 0, 0, get_segment_start(index) - head_precedence});
       }
       continue;
     }
-    if (entry.is_started || lacks_earlier_head || ++detail_count > detail_segment_count) continue;
-    if (entry.download && now >= entry.download->start_time + max_download_duration)
+    if (entry.is_started || lacks_earlier_head ||
+        ++detail_count > min_detail_segment_count + extra_count)
+      continue;
+    if (entry.download && now >= entry.download->start_time + download_timeout)
       abandon_download(now, index, entry);
-    if (!entry.is_detail_chosen && download_count < max_download_count)
+    if (!entry.is_detail_chosen && download_count < max_concurrent_count)
       start_download(now, index, entry, limits);
     if (!entry.download) continue;
     // A second download would only delay the one that playback waits for.
-    download_count += count == 0 ? max_download_count : 1;
-    next_timeout_ = std::min(next_timeout_, entry.download->start_time + max_download_duration);
+    download_count += count == 0 && extra_count == 0 ? max_concurrent_count : 1;
+    next_timeout_ = std::min(next_timeout_, entry.download->start_time + download_timeout);
   }
 }
 
@@ -155,6 +161,10 @@ Status SegmentLoader::handle_read_result(TimePoint now, PartReadResult result) {
     entry.segment = std::make_shared<BufferedSegment>();
     return {};
   }
+  // A wait behind other reads, or an outage, raises it only slowly.
+  const Duration latency =
+      std::clamp<Duration>(result.first_byte_time - read.start_time, 0us, max_latency);
+  latency_ = link_rate_ ? std::min(latency, latency_ + (latency - latency_) / 4) : latency;
   // While the viewer gets no detail, heads are its only measure of the link.
   if (std::ranges::none_of(entries_,
                            [](const auto& item) { return item.second.download.has_value(); }) &&
@@ -185,7 +195,7 @@ void SegmentLoader::abandon_download(TimePoint now, SegmentIndex index, Entry& e
   const Download download = *std::exchange(entry.download, std::nullopt);
   cancel_reads(index);
   entry.is_detail_chosen = false;
-  const Duration duration = now - std::max(download.start_time, download_end_time_);
+  const Duration duration = now - std::max(download.start_time + latency_, download_end_time_);
   // A download that had little time, as the first after a seek, says nothing about the link.
   if (duration < 1s) return;
   // The reads in progress have probably delivered something too.

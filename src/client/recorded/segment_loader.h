@@ -22,7 +22,7 @@ struct PlaybackLimits {
 // and the view.
 class SegmentLoader {
  public:
-  static constexpr std::size_t detail_segment_count = 3;  // With the one that plays next.
+  static constexpr std::size_t min_detail_segment_count = 3;  // With the one that plays next.
   static constexpr std::size_t min_head_count = 8, max_head_count = 32;
 
   explicit SegmentLoader(PartReader& reader) : reader_(reader) {}
@@ -69,6 +69,7 @@ class SegmentLoader {
     int layer_index = 0;
     SliceMask slices = 0;
     std::uint32_t needed_size = 0;
+    TimePoint start_time = {};  // Of a head.
   };
 
   void start_download(TimePoint now, SegmentIndex index, Entry& entry,
@@ -84,6 +85,7 @@ class SegmentLoader {
   std::map<ReadId, Read> reads_;
   ReadId last_read_id_ = 0;
   std::size_t head_count_ = min_head_count;
+  Duration latency_{};               // From a request to its first byte, without a queue.
   std::optional<double> link_rate_;  // Bytes a second.
   TimePoint download_end_time_ = TimePoint::min();
   TimePoint next_timeout_ = no_timeout;

@@ -11,8 +11,8 @@ constexpr Duration interruption_window = 60s;
 
 }  // namespace
 
-void TimeShift::set_relay(ConnectionId connection, bool allows_rewind) {
-  relay_reader_.set_connection(connection);
+void TimeShift::set_relay(ConnectionId connection, Duration round_trip_time, bool allows_rewind) {
+  relay_reader_.set_connection(connection, round_trip_time);
   player_.set_timeline_followed(allows_rewind);
 }
 

@@ -21,8 +21,8 @@ class TimeShift : public StateMachine {
   RecordingPlayer& get_player() { return player_; }
   const RecordingPlayer& get_player() const { return player_; }
 
-  // connection is that of the confirmed primary session, or 0.
-  void set_relay(ConnectionId connection, bool allows_rewind);
+  // connection is that of the primary session, or 0.
+  void set_relay(ConnectionId connection, Duration round_trip_time, bool allows_rewind);
   // Returns false unless message is an answer to a PartRequest.
   bool handle_message(TimePoint now, ConnectionId connection, ByteSpan message);
   // Takes statistics with the state that a live viewer would have. While is_active(), that is

@@ -12,12 +12,18 @@ constexpr double loss_decrease_factor = 0.7;
 constexpr double min_round_size = 48e3;  // Of the bytes over which loss is measured.
 constexpr double min_size = 6e3;
 // In bytes a second. A queue that another download keeps must not stop the heads.
-constexpr double min_queued_rate = 150e3, max_rate = 12e6;
+constexpr double min_queued_rate = 150e3, initial_rate = 500e3, max_rate = 12e6;
 constexpr double pacing_gain = 1.5;
 constexpr Duration min_pacing_interval = 20ms;
-constexpr Duration initial_loss_timeout = 600ms, max_loss_timeout = 2s, loss_timeout_margin = 150ms;
+constexpr Duration max_loss_timeout = 2s, loss_timeout_margin = 150ms;
 
 }  // namespace
+
+TransferWindow::TransferWindow(Duration round_trip_time)
+    : smoothed_round_trip_time_(round_trip_time) {
+  // Pacing spreads a larger first window over the longer round trip.
+  size_ = std::max(size_, initial_rate * to_seconds(std::min<Duration>(round_trip_time, 500ms)));
+}
 
 TimePoint TransferWindow::get_send_time(std::size_t in_flight_size) const {
   return static_cast<double>(in_flight_size) < size_ ? pacing_time_ : no_timeout;
@@ -29,10 +35,13 @@ Duration TransferWindow::get_pacing_interval() const {
   return std::max(smoothed_round_trip_time_, min_pacing_interval);
 }
 
+Duration TransferWindow::get_pacing_duration(std::size_t size) const {
+  return from_seconds(to_seconds(get_pacing_interval()) * static_cast<double>(size) /
+                      (pacing_gain * size_));
+}
+
 void TransferWindow::record_request(TimePoint now, std::size_t size) {
-  pacing_time_ = std::max(pacing_time_, now - 1ms) +
-                 from_seconds(to_seconds(get_pacing_interval()) * static_cast<double>(size) /
-                              (pacing_gain * size_));
+  pacing_time_ = std::max(pacing_time_, now - 1ms) + get_pacing_duration(size);
 }
 
 void TransferWindow::add_round_trip_time(Duration round_trip_time) {
@@ -79,9 +88,7 @@ void TransferWindow::record_timeout() {
 
 Duration TransferWindow::get_loss_timeout() const {
   const Duration timeout =
-      min_round_trip_time_
-          ? 3 * std::max(smoothed_round_trip_time_, last_round_trip_time_) / 2 + loss_timeout_margin
-          : initial_loss_timeout;
+      3 * std::max(smoothed_round_trip_time_, last_round_trip_time_) / 2 + loss_timeout_margin;
   return std::min(timeout + timeout * timeout_count_ / 2, max_loss_timeout);
 }
 

@@ -24,8 +24,15 @@ PartLookup PartCache::find_part(TimePoint now, const std::shared_ptr<const Membe
   if (id.is_timeline()) return {stage.serialized_timeline};
   PartKey key{stage_name, id, stage.timeline.list_segment_ranges(id.segment_index)};
   if (key.on_air_ranges.empty()) return {.cause = PartRefusalCause::NotFound};
-  if (const auto* part = parts_.find_value(key)) return {*part};
-  return {.cause = request_fetch({std::move(key), now, membership})};
+  const auto* part = parts_.find_value(key);
+  const PartLookup lookup =
+      part ? PartLookup{*part} : PartLookup{.cause = request_fetch({key, now, membership})};
+  // The viewer probably needs the same part of the next segment, and a miss costs it a round trip.
+  key.on_air_ranges = stage.timeline.list_segment_ranges(++key.id.segment_index);
+  if (!key.on_air_ranges.empty() && fetches_.size() < max_fetch_count / 2 &&
+      parts_.find_value(key) == nullptr)
+    request_fetch({std::move(key), now, membership});
+  return lookup;
 }
 
 PartRefusalCause PartCache::request_fetch(PartFetch fetch) {
@@ -65,10 +72,10 @@ void PartCache::finish_fetch(TimePoint now, const PartFetch& fetch, Result<std::
   std::erase_if(failures_, [&](const auto& entry) {
     return now >= entry.second.retry_time + timeline_lease_duration;
   });
-  failures_[fetch.key] = {status.error().code == ErrorCode::NotFound
-                              ? PartRefusalCause::NotFound
-                              : PartRefusalCause::ArchiveUnavailable,
-                          now + failure_retry_delay};
+  failures_[fetch.key] =
+      status.error().code == ErrorCode::NotFound
+          ? Failure{PartRefusalCause::NotFound, now + timeline_lease_duration}
+          : Failure{PartRefusalCause::ArchiveUnavailable, now + failure_retry_delay};
 }
 
 Status PartCache::store_timeline(const PartFetch& fetch, std::shared_ptr<const CachedPart> part) {
