@@ -109,6 +109,8 @@ struct CohortSpec {
   LinkSpec link;
   int viewers_per_link = 1;
   std::optional<ViewSpec> view;
+  std::optional<UniformRange> rewind_s;              // Absent: the viewers are live.
+  std::optional<UniformRange> mean_seek_interval_s;  // Absent: they never seek.
 };
 
 // clang-format off
@@ -203,6 +205,10 @@ struct Scenario {
   std::vector<EventSpec> events;
   std::vector<Criterion> criteria;
 
+  bool has_rewind() const {
+    return std::ranges::any_of(cohorts,
+                               [](const auto& cohort) { return cohort.rewind_s.has_value(); });
+  }
   bool has_views() const {
     return std::ranges::any_of(cohorts, [](const auto& cohort) { return cohort.view.has_value(); });
   }

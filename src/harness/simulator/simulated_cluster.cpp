@@ -28,7 +28,8 @@ Membership make_membership(const Plan& plan) {
     membership.stages.push_back({.name = stage.name,
                                  .frame_rate_hz = capture.frame_rate_hz,
                                  .volume_m = capture.volume_m,
-                                 .voxel_size_m = capture.voxel_size_mm / 1000});
+                                 .voxel_size_m = capture.voxel_size_mm / 1000,
+                                 .allows_rewind = plan.scenario.has_rewind()});
   }
   std::ranges::sort(membership.nodes, {}, &NodeRecord::name);
   std::ranges::sort(membership.stages, {}, &StageRecord::name);

@@ -73,6 +73,8 @@ Status BrowserViewer::execute_step(const ViewerStep& step) {
     case SwitchStage:
       if (recorder_ && reload_time_ == infinite_run_time) switch_stage(step.time, step.stage_index);
       break;
+    case Seek:  // Browser viewers are live.
+      break;
     case ChangeAddress:
       link_.change_address();
   }

@@ -81,7 +81,8 @@ Result<ClusterConfig> make_load_test_config(const Plan& plan, const LoopbackSubn
     config.stages.push_back({.name = stage.name,
                              .frame_rate_hz = plan.scenario.capture.frame_rate_hz,
                              .volume_m = plan.scenario.capture.volume_m,
-                             .voxel_size_m = plan.scenario.capture.voxel_size_mm / 1000});
+                             .voxel_size_m = plan.scenario.capture.voxel_size_mm / 1000,
+                             .allows_rewind = plan.scenario.has_rewind()});
   }
 
   for (int index = 0; index < std::ssize(plan.nodes); ++index) {

@@ -30,6 +30,18 @@ void ReferenceChecker::handle_closed(ConnectionId connection) {
   std::erase_if(channels_, [&](const Channel& entry) { return entry.connection == connection; });
 }
 
+void ReferenceChecker::add_recorded_frame(const FrameUnits& frame) {
+  frames_.clear();
+  const auto add_stream = [&](const FrameUnits& stream) {
+    add_layer({.frame_id = stream.frame_id,
+               .reference_time = stream.reference_time,
+               .units = stream.units},
+              frame.frame_id.capture_time);
+  };
+  add_stream(frame);
+  std::ranges::for_each(frame.tiles, add_stream);
+}
+
 bool ReferenceChecker::check_decode(const FrameUnits& frame) {
   const ClusterTime capture_time = frame.frame_id.capture_time;
   const auto check_stream = [&](const FrameUnits& stream) {

@@ -15,6 +15,9 @@ class ReferenceChecker {
  public:
   void handle_message(ConnectionId connection, ByteSpan message);
   void handle_closed(ConnectionId connection);
+  // A time-shifted viewer downloads its units long before. They count as delivered with what they
+  // state about their references, and the archive and the checksums are checked instead.
+  void add_recorded_frame(const FrameUnits& frame);
 
   // Returns true if frame and each of its tiles have a layer 0, and each of their units was
   // delivered, has its parent layer, and has the reference slices that its sender named. Call it

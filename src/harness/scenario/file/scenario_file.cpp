@@ -144,6 +144,9 @@ CohortSpec read_cohort(TableReader& reader, const Scenario& scenario, const std:
   reader.read_optional("mean_session_s", cohort.mean_session_s, Limits{.min = 0.01});
   reader.read_optional("rejoin_delay_s", cohort.rejoin_delay_s);
   reader.read_value("silent_leave_fraction", cohort.silent_leave_fraction, fraction_limits);
+  reader.read_optional("rewind_s", cohort.rewind_s, Limits{0, 1e9});
+  reader.read_optional("mean_seek_interval_s", cohort.mean_seek_interval_s, Limits{.min = 0.1});
+  if (cohort.mean_seek_interval_s) reader.require_key("rewind_s");
   TableReader view_reader = reader.read_table("view");
   if (reader.has_key("view")) cohort.view = read_view(std::move(view_reader));
   TableReader link_reader = reader.read_table("link");

@@ -33,6 +33,7 @@ constexpr std::optional<double> get_reported_percentile(Metric metric) {
     case FrameAgeP99Ms:
     case ExcessAgeP99Ms:
     case AudioOffsetP99Ms:
+    case SeekP99Ms:
       return 99;
     default:
       return std::nullopt;
@@ -117,7 +118,14 @@ void AudienceMetrics::add_viewer(const ViewerTimeline& timeline, const IntervalS
   int switch_count = 0;
   Duration playback_duration{};
   for (const Interval& window : windows) {
-    add_frame_counts(timeline.get_frames(window));
+    add_frame_counts(timeline.get_frames(window), !timeline.plan.rewind);
+    for (const Interval& seek : timeline.record.seeks) {
+      // The end of the run, or a leave, may have cut the wait short.
+      const bool has_frame = !timeline.get_frames({seek.end, seek.end + 1us}).empty();
+      if (window.contains(seek.begin) &&
+          (has_frame || seek.get_length() >= min_cancelled_request_duration))
+        add_sample(SeekP99Ms, to_milliseconds(seek.get_length()));
+    }
     for (const HoldRecord& hold : timeline.context.record.holds) {
       add_sample(HoldDurationMaxMs,
                  to_milliseconds(std::min(hold.interval.end, timeline.context.plan.duration) -
@@ -134,7 +142,8 @@ void AudienceMetrics::add_viewer(const ViewerTimeline& timeline, const IntervalS
       switch_count += count_quality_switches(timeline, interval);
       playback_duration += interval.get_length();
     }
-    if (const auto drift_ms = get_age_drift_ms(timeline, intervals)) {
+    if (const auto drift_ms = get_age_drift_ms(timeline, intervals);
+        drift_ms && !timeline.plan.rewind) {
       add_sample(AgeDriftMaxMs, *drift_ms);
     }
   }
@@ -156,11 +165,11 @@ void AudienceMetrics::add_seconds(const ViewerTimeline& timeline, const Interval
   if (second_count > 0) add_sample(GoodSecondFractionP5, good_count / second_count);
 }
 
-void AudienceMetrics::add_frame_counts(std::span<const ScoredFrame> frames) {
+void AudienceMetrics::add_frame_counts(std::span<const ScoredFrame> frames, bool is_live) {
   add_sample(InvalidFrameCount, std::ranges::count(frames, false, &ScoredFrame::is_valid));
   add_sample(OrderViolationCount, std::ranges::count(frames, false, &ScoredFrame::is_in_order));
-  add_sample(LateFrameCount, std::ranges::count_if(frames, [](const ScoredFrame& frame) {
-               return frame.display_time - frame.capture_time > max_frame_age;
+  add_sample(LateFrameCount, std::ranges::count_if(frames, [&](const ScoredFrame& frame) {
+               return is_live && frame.display_time - frame.capture_time > max_frame_age;
              }));
 }
 
@@ -228,8 +237,10 @@ void AudienceMetrics::add_playback(const ViewerTimeline& timeline, Interval inte
     if (length_ms > max_good_gap_ms) freezes_ms_.add_value(length_ms);
   }
   timeline.visit_display_ticks(interval, [&](const ScoredFrame& frame, Duration age) {
-    add_sample(FrameAgeP99Ms, to_milliseconds(age));
-    add_sample(ExcessAgeP99Ms, to_milliseconds(age - frame.unavoidable_age));
+    if (!timeline.plan.rewind) {
+      add_sample(FrameAgeP99Ms, to_milliseconds(age));
+      add_sample(ExcessAgeP99Ms, to_milliseconds(age - frame.unavoidable_age));
+    }
     add_sample(GeometryErrorP50Mm, frame.quality.geometry_error_mm);
     add_sample(LumaPsnrP50Db, frame.quality.luma_psnr_db);
     add_sample(QualityDeficitP50Db, frame.deficit_db);

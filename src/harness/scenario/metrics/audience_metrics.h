@@ -24,7 +24,7 @@ class AudienceMetrics {
 
  private:
   void add_seconds(const ViewerTimeline& timeline, const IntervalSet& windows);
-  void add_frame_counts(std::span<const ScoredFrame> frames);
+  void add_frame_counts(std::span<const ScoredFrame> frames, bool is_live);
   void add_sessions(const ViewerTimeline& timeline, const IntervalSet& windows);
   void add_first_frame_delays(const ViewerTimeline& timeline, const SessionRecord& session,
                               const IntervalSet& windows);

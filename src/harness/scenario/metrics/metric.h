@@ -49,6 +49,7 @@ enum class Metric : std::uint8_t {
   FaceLumaDeficitP50Db,
   PeakAgeP50Ms,
   AdmittedGoodSecondFraction,
+  SeekP99Ms,
 };
 
 inline constexpr std::string_view metric_names[] = {
@@ -92,6 +93,7 @@ inline constexpr std::string_view metric_names[] = {
     "face_luma_deficit_p50_db",
     "peak_age_p50_ms",
     "admitted_good_second_fraction",
+    "seek_p99_ms",
 };
 
 inline std::string_view get_metric_name(Metric metric) {

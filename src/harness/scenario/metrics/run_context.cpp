@@ -32,6 +32,10 @@ RunContext::RunContext(const Plan& plan, const RunRecord& record, const QualityM
       quality(quality),
       frame_interval(from_seconds(1 / plan.scenario.capture.frame_rate_hz)) {
   count_relay_viewers();
+  for (const ArchivedFrameRecord& frame : record.archived_frames) {
+    if (frame.is_reported && !frame.is_mismatched) archived_times_.push_back(frame.capture_time);
+  }
+  std::ranges::sort(archived_times_);
   for (int index = 0; index < std::ssize(plan.stages); ++index) find_affected_nodes(index);
   for (const FaultRecord& fault : record.faults) {
     if (plan.events[fault.event_index].spec.kind == EventKind::EgressLimit) {

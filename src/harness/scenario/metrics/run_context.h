@@ -24,6 +24,10 @@ class RunContext {
   bool is_fault_upstream(int fault_index, int stage_index, int relay_node_index) const {
     return affected_nodes_[stage_index][fault_index][relay_node_index];
   }
+  // True if the archive reported the capture, and returned it intact.
+  bool is_archived(const CaptureRecord& capture) const {
+    return std::ranges::binary_search(archived_times_, capture.time);
+  }
   bool has_scene_cut(std::int64_t earlier_frame_index, std::int64_t later_frame_index) const;
 
   const Plan& plan;
@@ -41,6 +45,7 @@ class RunContext {
   std::vector<const FaultRecord*> egress_limits_;
   std::map<Role, IntervalSet> outages_;
   std::vector<std::int64_t> cut_frame_indices_;
+  std::vector<RunTime> archived_times_;  // In order.
 };
 
 }  // namespace voxcast

@@ -28,7 +28,7 @@ ViewerSecond classify_second(const ViewerTimeline& timeline, RunTime playback_be
     second.max_gap_ms = std::max(second.max_gap_ms, get_gap_length_ms(gap));
   }
   timeline.visit_display_ticks(interval, [&](const ScoredFrame&, Duration age) {
-    second.max_age = std::max(second.max_age, age);
+    if (!timeline.plan.rewind) second.max_age = std::max(second.max_age, age);
   });
   std::vector<double> deficits;
   for (const ScoredFrame& frame : second.frames) deficits.push_back(frame.deficit_db);

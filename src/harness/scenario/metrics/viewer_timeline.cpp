@@ -63,6 +63,8 @@ ViewerTimeline::ViewerTimeline(const RunContext& context, const ViewerRecord& re
       remove_interval(playback_intervals, {interval.begin, interval.begin + settling_duration});
     }
   }
+  for (const Interval& seek : record.seeks)
+    remove_interval(playback_intervals, {seek.begin, seek.begin + settling_duration});
   for (const HoldRecord& hold : context.record.holds) {
     const RunTime end = std::min(hold.interval.end, context.plan.duration) + settling_duration;
     // Stage switches have split the intervals, so each is of one stage.
@@ -95,6 +97,9 @@ void ViewerTimeline::add_frames() {
       view_scorer.emplace(context.quality,
                           ViewPath(context.plan, plan, next_session - record.sessions.begin()));
     }
+    if (std::ranges::binary_search(record.seeks, displayed.display_time, {}, &Interval::end) ||
+        (plan.rewind && previous && previous->stage_index != displayed.stage_index))
+      previous = nullptr;
     ScoredFrame frame = score_frame(displayed, conditions, view_scorer);
     // Two streams may stamp one capture differently, so the true capture must advance as well.
     frame.is_in_order =
@@ -142,6 +147,7 @@ ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame, const Condit
   scored.unavoidable_age =
       context.plan.stages[frame.stage_index].sensor_latency + conditions.propagation_delay;
   scored.is_valid = frame.has_complete_references &&
+                    (!plan.rewind || context.is_archived(*capture)) &&
                     (!frame.checksum || context.quality.is_checksum_correct(frame));
   scored.quality = context.quality.score_frame(*capture, frame);
   scored.has_base_quality =

@@ -72,6 +72,23 @@ std::optional<ViewPlan> draw_view(Random random, const std::optional<ViewSpec>& 
       .turn_rate_rad_s = draw(spec->turn_rate_deg_s) * degree_rad};
 }
 
+std::optional<Duration> draw_rewind(Random random, const CohortSpec& cohort) {
+  if (!cohort.rewind_s) return std::nullopt;
+  return from_seconds(draw_value(random, *cohort.rewind_s));
+}
+
+// Seeks are at least a second apart, so that each has its own first frame.
+std::vector<SeekPlan> draw_seeks(Random random, const CohortSpec& cohort, Duration run_duration) {
+  if (!cohort.mean_seek_interval_s) return {};
+  const double mean_interval_s = draw_value(random, *cohort.mean_seek_interval_s);
+  std::vector<SeekPlan> seeks;
+  for (RunTime time{};;) {
+    time += from_seconds(std::max(random.draw_exponential(mean_interval_s), 1.0));
+    if (time >= run_duration) return seeks;
+    seeks.push_back({time, random.draw_uniform()});
+  }
+}
+
 ViewerPlan draw_viewer(Random random, const Plan& plan, int cohort_index, int region_index) {
   const AudienceSpec& audience = plan.scenario.audience;
   const CohortSpec& cohort = plan.scenario.cohorts[cohort_index];
@@ -95,7 +112,9 @@ ViewerPlan draw_viewer(Random random, const Plan& plan, int cohort_index, int re
           .clock_drift_ppm = draw_value(random, audience.clock_drift_ppm),
           .retry_interval = from_milliseconds(draw_value(random, audience.retry_interval_ms)),
           .sessions = draw_sessions(random.derive_stream("sessions"), cohort, plan.duration),
-          .view = draw_view(random.derive_stream("view"), cohort.view)};
+          .view = draw_view(random.derive_stream("view"), cohort.view),
+          .rewind = draw_rewind(random.derive_stream("rewind"), cohort),
+          .seeks = draw_seeks(random.derive_stream("seeks"), cohort, plan.duration)};
 }
 
 LinkPlan draw_link(Random random, const LinkSpec& spec) {
@@ -134,6 +153,8 @@ void add_browser_viewers(Plan& plan) {
     plan.links.back().viewer_count = 1;
     plan.viewers.push_back(draw_viewer(viewer_random, plan, cohort_index, region_indices[index]));
     plan.viewers.back().is_browser = true;
+    plan.viewers.back().rewind.reset();
+    plan.viewers.back().seeks.clear();
     plan.viewers.back().display_rate_hz = headless_refresh_rate_hz;
   }
 }

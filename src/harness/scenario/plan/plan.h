@@ -61,6 +61,11 @@ struct ViewPlan {
   double turn_rate_rad_s = 0;
 };
 
+struct SeekPlan {
+  RunTime time{};
+  double position_fraction = 0;  // Of what is recorded by then.
+};
+
 struct ViewerPlan {
   int cohort_index = 0;
   int region_index = 0;
@@ -81,6 +86,8 @@ struct ViewerPlan {
   std::vector<SessionPlan> sessions;
   std::vector<ViewerEvent> events;  // Ordered by start.
   std::optional<ViewPlan> view;
+  std::optional<Duration> rewind;  // How far behind live each session starts. Absent: live.
+  std::vector<SeekPlan> seeks;     // In order of time.
 
   // Includes decoder_change events.
   double get_decoder_slowdown(RunTime time) const;

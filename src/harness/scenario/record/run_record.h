@@ -31,6 +31,7 @@ struct ViewerRecord {
   std::vector<Interval> audio_gaps;           // Runs of concealed or missing audio.
   std::vector<std::uint32_t> received_sizes;  // Bytes on the link in each second of the run.
   bool is_in_invalid_part = false;            // Its load generator's own run was invalid.
+  std::vector<Interval> seeks;  // From each request to its first frame, or to the leave.
   bool operator==(const ViewerRecord&) const = default;
 };
 

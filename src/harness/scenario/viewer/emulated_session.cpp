@@ -45,11 +45,21 @@ void EmulatedSession::handle_message(RunTime now, ConnectionId connection, ByteS
   reference_checker_.handle_message(connection, message);
   eviction_detector_.handle_message(now, connection, message);
   client_.handle_message(clock_.get_local_time(now), connection, message);
-  if (!is_media_message(get_message_type(message))) record_admission(now);
+  const MessageType type = get_message_type(message);
+  if (!is_media_message(type) && type != MessageType::PartFragment) record_admission(now);
+  take_audio(now);
+  run_decoder(now);
+}
+
+void EmulatedSession::take_audio(RunTime now) {
+  if (viewer_.rewind) {
+    const bool is_playing = client_.get_playout_position(clock_.get_local_time(now)).has_value();
+    if (std::exchange(is_recorded_audio_playing_, is_playing) && !is_playing)
+      audio_.stop_playback(now);
+  }
   while (const std::optional<AudioPacket> packet = client_.poll_audio_packet()) {
     audio_.add_packet(*packet);
   }
-  run_decoder(now);
 }
 
 void EmulatedSession::handle_closed(RunTime now, ConnectionId connection, const Error& reason) {
@@ -69,6 +79,7 @@ void EmulatedSession::handle_timeout(RunTime now) {
   advance_playback(now);
   const TimePoint local_time = clock_.get_local_time(now);
   if (client_.get_next_timeout() <= local_time) client_.handle_timeout(local_time);
+  if (viewer_.rewind) take_audio(now);
   run_decoder(now);
 }
 
@@ -84,6 +95,19 @@ void EmulatedSession::switch_stage(RunTime now, int stage_index) {
   stage_indices_.push_back(stage_index);
   audio_.stop_playback(now);
   client_.switch_stage(clock_.get_local_time(now), plan_.stages[stage_index].name);
+  if (viewer_.rewind)
+    client_.seek_to(clock_.get_local_time(now), {SeekOrigin::Live, *viewer_.rewind});
+}
+
+void EmulatedSession::seek_to(RunTime now, double position_fraction) {
+  advance_playback(now);
+  const ViewerStatistics& statistics = client_.get_statistics();
+  if (displayed_seek_count_ != statistics.seek_count) return;
+  record_.seeks.push_back({now});
+  client_.seek_to(clock_.get_local_time(now),
+                  {SeekOrigin::ShowStart,
+                   from_seconds(position_fraction * to_seconds(statistics.recorded_duration))});
+  take_audio(now);
 }
 
 void EmulatedSession::resume_playback(RunTime now) {
@@ -97,6 +121,7 @@ void EmulatedSession::leave(RunTime now) {
   record_admission(now);
   audio_.stop_playback(now);
   record_.sessions.back().interval.end = now;
+  if (!record_.seeks.empty()) record_.seeks.back().end = std::min(record_.seeks.back().end, now);
   client_.leave();
 }
 
@@ -133,6 +158,9 @@ void EmulatedSession::display_frame(RunTime tick) {
   const TimePoint local_time = clock_.get_local_time(tick);
   const std::optional<ScheduledFrame> frame = gate_.select_frame(local_time);
   if (!frame) return;
+  if (std::exchange(displayed_seek_count_, frame->seek_count) != frame->seek_count &&
+      !record_.seeks.empty())
+    record_.seeks.back().end = std::min(record_.seeks.back().end, tick);
   client_.record_display(frame->frame_id.capture_time, local_time - frame->local_capture_time);
   const auto decoded =
       std::ranges::find(decoded_frames_, frame->frame_id, &DisplayRecord::frame_id);
@@ -181,6 +209,7 @@ void EmulatedSession::finish_decode(RunTime now) {
   if (const NodeName name = client_.get_relay_name(); name != plan_.nodes[relay_node_index_].name) {
     relay_node_index_ = plan_.find_node_index(name).value_or(relay_node_index_);
   }
+  if (viewer_.rewind) reference_checker_.add_recorded_frame(*decode.frame);
   DisplayRecord record{
       .frame_id = decode.frame->frame_id,
       .relay_node_index = relay_node_index_,
@@ -206,7 +235,7 @@ void EmulatedSession::finish_decode(RunTime now) {
   if (!frame || !is_drawable || !gate_.add_frame(local_time, *frame)) return;
   record.stage_index = stage_indices_.at(frame->stage_switch_count);
   std::erase_if(decoded_frames_, [&](const DisplayRecord& decoded) {
-    return !gate_.is_pending(decoded.frame_id.capture_time);
+    return decoded.frame_id == record.frame_id || !gate_.is_pending(decoded.frame_id.capture_time);
   });
   decoded_frames_.push_back(record);
   schedule_display_tick(now + 1us);

@@ -27,6 +27,8 @@ class EmulatedSession {
   RunTime get_next_timeout() const;
 
   void switch_stage(RunTime now, int stage_index);
+  // Does nothing until the first frame, and while an earlier seek has none.
+  void seek_to(RunTime now, double position_fraction);
   // Continues at now without the display ticks and audio since the last call.
   void resume_playback(RunTime now);
   // Completes the record. Afterwards only is_decoder_busy() may be called.
@@ -47,6 +49,7 @@ class EmulatedSession {
   void display_frame(RunTime tick);
   void schedule_display_tick(RunTime earliest_time);
   void run_decoder(RunTime now);
+  void take_audio(RunTime now);
   void finish_decode(RunTime now);
   void record_admission(RunTime now);
 
@@ -69,6 +72,8 @@ class EmulatedSession {
   std::optional<RunTime> unanswered_request_time_;  // Of the first join request, or of a retry.
   RunTime last_response_time_{};
   std::uint32_t refusal_count_ = 0;
+  std::optional<std::uint32_t> displayed_seek_count_;
+  bool is_recorded_audio_playing_ = false;
   std::optional<ViewPath> view_path_;
   RunTime next_pose_time_{};
 };

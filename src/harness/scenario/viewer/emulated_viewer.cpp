@@ -113,6 +113,9 @@ void EmulatedViewer::execute_step(const ViewerStep& step) {
     case ViewerAction::SwitchStage:
       if (session_) session_->switch_stage(now_, step.stage_index);
       return;
+    case ViewerAction::Seek:
+      if (session_ && pause_count_ == 0) session_->seek_to(now_, step.position_fraction);
+      return;
     case ViewerAction::ChangeAddress:
       return endpoint_.change_address();
   }
@@ -123,6 +126,7 @@ void EmulatedViewer::join_show() {
   options_.stage = plan_.stages[viewer.get_stage_index(now_)].name;
   options_.has_websocket_fallback = false;  // An emulated link carries only datagrams.
   options_.retry_interval = viewer.retry_interval;
+  if (viewer.rewind) options_.start_position = {SeekOrigin::Live, *viewer.rewind};
   options_.seed = Random(viewer.seed).derive_stream(record_.sessions.size()).draw_bits();
   decoding_session_.reset();
   session_ = std::make_unique<EmulatedSession>(now_, plan_, options_, endpoint_, decoder_, record_);

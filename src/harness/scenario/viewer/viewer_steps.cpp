@@ -20,6 +20,8 @@ std::vector<ViewerStep> list_viewer_steps(const ViewerPlan& viewer) {
     steps.push_back({session.interval.end,
                      session.is_leave_silent ? ViewerAction::LeaveSilently : ViewerAction::Leave});
   }
+  for (const SeekPlan& seek : viewer.seeks)
+    steps.push_back({seek.time, ViewerAction::Seek, 0, seek.position_fraction});
   std::ranges::stable_sort(steps, {}, &ViewerStep::time);
   return steps;
 }

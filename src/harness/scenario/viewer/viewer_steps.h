@@ -11,13 +11,15 @@ enum class ViewerAction : std::uint8_t {
   Pause,
   Resume,
   SwitchStage,
-  ChangeAddress
+  ChangeAddress,
+  Seek
 };
 
 struct ViewerStep {
   RunTime time;
   ViewerAction action;
-  int stage_index = 0;  // SwitchStage only.
+  int stage_index = 0;           // SwitchStage only.
+  double position_fraction = 0;  // Seek only.
 };
 
 // Returns what the viewer itself does during the run, in order of time.

@@ -5,6 +5,7 @@
 #include "harness/simulator/roles/role_process.h"
 #include "harness/simulator/roles/unsigned_verifier.h"
 #include "relay/relay_node.h"
+#include "relay/rewind/part_fetcher.h"
 
 namespace voxcast::simulation {
 namespace {
@@ -38,8 +39,12 @@ class RelayProcess : public RoleProcess {
                 .admission = make_admission_options(node.environment.plan.scale),
                 .timebase = get_timebase_options(),
                 .seed = node.get_run_random().draw_bits(),
-                .log = &get_log_replica()}) {
+                .log = &get_log_replica(),
+                .part_cache = &part_cache_}) {
     start_role(relay_);
+    if (!node.environment.plan.scenario.has_rewind()) return;
+    add_state_machine(fetch_timer_);
+    add_state_machine(part_fetcher_);
   }
 
   RelayStatus get_status() const { return relay_.get_status(); }
@@ -50,6 +55,14 @@ class RelayProcess : public RoleProcess {
 
  private:
   MeteredVerifier verifier_;
+  TaskTimer fetch_timer_;
+  PartCache part_cache_{static_cast<std::size_t>(RelayConfig{}.rewind_cache_mib) << 20,
+                        [this](const PartFetch& fetch) {
+                          fetch_timer_.start_timer(0us, [this, fetch](TimePoint now, const Error&) {
+                            part_fetcher_.start_fetch(now, fetch);
+                          });
+                        }};
+  PartFetcher part_fetcher_{http, part_cache_};
   RelayNode relay_;
 };
 
