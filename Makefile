@@ -3,7 +3,7 @@ GATE_SEED ?= $(shell date +%s)
 # ONLY is a regular expression for job names, as in `make system-test ONLY=test_replay`.
 RUN_TESTS = scripts/run_tests.py --core-count $(JOB_COUNT) --only '$(value ONLY)'
 
-.PHONY: build configure demo package check test test-packages test-tools lint unit-test system-test \
+.PHONY: build configure demo realsense package check test test-packages test-tools lint unit-test system-test \
         web-test portability-test sanitizer-test gate
 # The tests that start clusters need the machine to themselves.
 .NOTPARALLEL:
@@ -18,6 +18,12 @@ configure:
 demo: configure
 	cmake --build --preset release -j $(JOB_COUNT) --target voxcast web_assets
 	build/release/bin/voxcast up
+
+# The optional driver for images = "realsense". Debian has no librealsense.
+realsense: build/librealsense build
+
+build/librealsense:
+	micromamba create --yes --quiet --prefix $(CURDIR)/$@ --channel conda-forge librealsense=2.56.5
 
 package: build
 	cpack --config build/release/CPackConfig.cmake

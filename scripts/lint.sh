@@ -14,8 +14,11 @@ list_changed_files() {
   git ls-files --others --exclude-standard
 }
 
+# The RealSense driver's sources are checked only where the build has found librealsense.
 list_tidy_sources() {
-  list_sources 'c\|cpp' | sort
+  local excluded='^$'
+  grep -qs realsense_driver.cpp build/release/compile_commands.json || excluded=/realsense/
+  list_sources 'c\|cpp' | grep -v "$excluded" | sort
 }
 
 run_other_linters() {

@@ -1,3 +1,9 @@
+#include <unistd.h>
+
+#include <cstring>
+
+#include <fmt/core.h>
+
 #include "cli/cluster_options.h"
 #include "config/config_file.h"
 #include "node/enrollment/enrolled_relay.h"
@@ -28,9 +34,24 @@ Status run_role(NodeProcess& process, const RoleOptions& options) {
   return run_archive_role(host);
 }
 
+// Returns only if that optional program is missing.
+Error execute_realsense_driver(const RoleOptions& options) {
+  const std::filesystem::path path =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("voxcast-realsense");
+  execl(path.c_str(), path.c_str(), options.config_path.c_str(), options.name.c_str(), nullptr);
+  return make_error(
+      ErrorCode::NotFound,
+      fmt::format(
+          "images = \"realsense\" needs the optional driver that `make realsense` builds; {}: {}",
+          path.string(), std::strerror(errno)));
+}
+
 Status run_node(const RoleOptions& options, Role role) {
   const Result<ClusterConfig> config = load_config(options.config_path);
   VOXCAST_RETURN_IF_ERROR(config);
+  if (const NodeConfig* node = config->find_node(options.name);
+      role == Role::Rig && node && node->rig.images == "realsense")
+    return execute_realsense_driver(options);
   const auto process = NodeProcess::create(*config, options.name, role);
   VOXCAST_RETURN_IF_ERROR(process);
   start_structured_log(options.name);

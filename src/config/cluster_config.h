@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/membership.h"
+#include "core/realsense_settings.h"
 #include "core/recording_placement.h"
 #include "core/result.h"
 #include "relay/admission_options.h"
@@ -27,9 +28,10 @@ inline constexpr double max_generated_set_area_m2 = 100;
 
 struct RigConfig {
   StageName stage;
-  std::string images = "generated";  // "generated", "recording", "camera" or "none".
+  std::string images = "generated";  // "generated", "recording", "realsense", "camera" or "none".
   std::filesystem::path images_path;
   RecordingPlacement recording;
+  RealSenseSettings realsense;
   int camera_index = 0;
   int camera_count = 12;
   int points_per_frame = 300'000;  // Of the whole generated scene.

@@ -23,7 +23,8 @@ void visit_control_fields(ConfigFieldVisitor& visitor, ControlConfig& control) {
 void visit_rig_fields(ConfigFieldVisitor& visitor, RigConfig& rig) {
   visitor.require_key("stage");
   visitor.visit_text("stage", rig.stage, {});
-  visitor.visit_text("images", rig.images, {"generated", "recording", "camera", "none"});
+  visitor.visit_text("images", rig.images,
+                     {"generated", "recording", "realsense", "camera", "none"});
   if (rig.images == "generated") {
     visitor.visit_integer("camera_count", rig.camera_count, {1, 64});
     visitor.visit_integer("camera_index", rig.camera_index, {0, rig.camera_count - 1});
@@ -40,6 +41,18 @@ void visit_rig_fields(ConfigFieldVisitor& visitor, RigConfig& rig) {
     visitor.visit_text("recording_up_axis", rig.recording.up_axis,
                        {up_axis_names.begin(), up_axis_names.end()});
     visitor.visit_numbers("recording_position_m", rig.recording.position_m, {-100, 100});
+  } else if (rig.images == "realsense") {
+    RealSenseSettings& camera = rig.realsense;
+    constexpr FieldRange<int> image_size_range{16, 4096};
+    visitor.visit_path("images_path", rig.images_path);
+    visitor.visit_text("serial_number", camera.serial_number, {});
+    visitor.visit_text("sync_mode", camera.sync_mode,
+                       {realsense_sync_modes.begin(), realsense_sync_modes.end()});
+    visitor.visit_integer("depth_width", camera.depth_width, image_size_range);
+    visitor.visit_integer("depth_height", camera.depth_height, image_size_range);
+    visitor.visit_integer("color_width", camera.color_width, image_size_range);
+    visitor.visit_integer("color_height", camera.color_height, image_size_range);
+    visitor.visit_numbers("camera_to_stage", camera.camera_to_stage, {-100, 100});
   }
   visitor.visit_text("audio", rig.audio, {"generated", "file", "stdin", "pipe", "driver", "none"});
   if (rig.audio != "none") visitor.visit_number("audio_delay_ms", rig.audio_delay_ms, {-100, 1000});

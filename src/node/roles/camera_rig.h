@@ -6,6 +6,7 @@
 #include "calibration/image_rectifier.h"
 #include "node/role_host.h"
 #include "node/roles/marker_tracker.h"
+#include "rig/camera_sink.h"
 #include "rig/capture_time_converter.h"
 #include "rig/rig_server.h"
 
@@ -14,7 +15,7 @@ namespace voxcast {
 // A rig whose images a camera's driver publishes from a thread of its own. A driver that does not
 // know its camera's pose gives a matrix of zeros. A pose from the marker board replaces the
 // driver's.
-class CameraRig {
+class CameraRig final : public CameraSink {
  public:
   CameraRig(RoleHost& host, std::shared_ptr<AudioSource> audio_source);
 
@@ -27,9 +28,8 @@ class CameraRig {
   Status publish_image(TimePoint capture_time, CameraCalibration calibration,
                        const std::uint16_t* depths, const Color* colors);
   Status publish_raw_images(TimePoint capture_time, RawCalibration calibration,
-                            const std::uint16_t* depths, const Color* colors);
-  // The rig's status shows message until the next call.
-  void set_driver_error(std::string message);
+                            const std::uint16_t* depths, const Color* colors) override;
+  void set_driver_error(std::string message) override;
 
  private:
   struct PendingImage {

@@ -8,15 +8,6 @@
 namespace voxcast {
 namespace {
 
-// The file's settings count only until the stage is added to the cluster.
-StageRecord get_stage_settings(RoleHost& host, const StageName& name) {
-  for (const Membership& membership :
-       {host.get_membership(), make_initial_membership(host.get_process().get_config())}) {
-    if (const StageRecord* stage = find_stage(membership, name)) return *stage;
-  }
-  return {};
-}
-
 Result<std::shared_ptr<ImageSource>> open_stage_image_source(RoleHost& host, const RigConfig& rig) {
   const StageRecord initial_stage = get_stage_settings(host, rig.stage);
   auto initial_source = open_image_source(rig, initial_stage);
@@ -32,6 +23,14 @@ Result<std::shared_ptr<ImageSource>> open_stage_image_source(RoleHost& host, con
 }
 
 }  // namespace
+
+StageRecord get_stage_settings(RoleHost& host, const StageName& name) {
+  for (const Membership& membership :
+       {host.get_membership(), make_initial_membership(host.get_process().get_config())}) {
+    if (const StageRecord* stage = find_stage(membership, name)) return *stage;
+  }
+  return {};
+}
 
 Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
                                                        const StageRecord& stage) {

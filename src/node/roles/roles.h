@@ -15,6 +15,8 @@ inline constexpr const char* calibration_route = "/calibrate";
 inline constexpr const char* background_route = "/capture-background";
 inline constexpr const char* set_objects_route = "/set-objects";
 
+// The file's settings count only until the stage is added to the cluster.
+StageRecord get_stage_settings(RoleHost& host, const StageName& name);
 // Returns null for a rig without images.
 Result<std::unique_ptr<ImageSource>> open_image_source(const RigConfig& rig,
                                                        const StageRecord& stage);

@@ -122,7 +122,8 @@ Result<std::unique_ptr<ImageSource>> open_recording_source(const RecordingOption
   if (!recording && !is_vxc && std::ranges::any_of(options.inputs, has_unknown_extension)) {
     return make_error(recording.error().code,
                       recording.error().message +
-                          "; a recording is PLY files, a directory of them, a directory of RGB-D "
+                          "; a .bag file needs images = \"realsense\", and a recording is PLY "
+                          "files, a directory of them, a directory of RGB-D "
                           "images, or one .vxc file");
   }
   VOXCAST_RETURN_IF_ERROR(recording);
