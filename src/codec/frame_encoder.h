@@ -78,6 +78,9 @@ struct FrameParameters {
   LayerMask rung_mask = 0xffff;
   // The voxels are a sparse sample of surfaces, so the base layer may be upsampled nevertheless.
   bool is_subsample = false;
+  // Each voxel stands for a node of this level, below which no layer should go. The ladder stays
+  // that of a dense surface.
+  int source_level = 0;
   // If set, the frame has only the voxels in this box. To leave no seam, it needs those in the
   // cells around the box too. Requires a cell_level other than 0.
   std::optional<Tile> tile = {};

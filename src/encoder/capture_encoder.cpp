@@ -39,6 +39,7 @@ std::vector<PriorityBox> convert_priority_boxes(const StageRecord& stage) {
 
 FrameParameters describe_frame(const FusedFrame& frame, FrameParameters parameters) {
   parameters.is_subsample = frame.is_subsample;
+  parameters.source_level = frame.node_level;
   return parameters;
 }
 
@@ -58,7 +59,11 @@ CaptureEncoder::CaptureEncoder(const StageRecord& stage, StreamId stream_id,
                 .cell_level = compute_cell_level(stage),
                 .max_delta_point_count = max_delta_point_count,
                 .has_fast_forms = true,
-                .priority_boxes = convert_priority_boxes(stage)}) {}
+                .priority_boxes = convert_priority_boxes(stage)}) {
+  if (const int node_level = compute_cell_level(stage) - 4; node_level > 0)
+    coarse_fuser_.emplace(
+        FusionOptions{stage.volume_m, stage.voxel_size_m, parallel_for, node_level});
+}
 
 Status CaptureEncoder::encode_images(std::span<const RigImage> images,
                                      const FrameParameters& parameters,
@@ -69,9 +74,11 @@ Status CaptureEncoder::encode_images(std::span<const RigImage> images,
 FusedFrame CaptureEncoder::fuse_images(std::span<const RigImage> images,
                                        const FrameParameters& parameters,
                                        std::vector<Voxel> recycled_voxels) {
-  return parameters.layer_limit <= max_unfused_layer_count
-             ? fuser_.subsample_images(images)
-             : fuser_.fuse_images(images, std::move(recycled_voxels));
+  if (parameters.layer_limit <= max_unfused_layer_count) return fuser_.subsample_images(images);
+  const bool is_coarse =
+      coarse_fuser_ && parameters.tile && parameters.layer_limit <= max_coarse_layer_count;
+  is_coarse_ = is_coarse;
+  return (is_coarse ? *coarse_fuser_ : fuser_).fuse_images(images, std::move(recycled_voxels));
 }
 
 Status CaptureEncoder::encode_frame(const FusedFrame& frame, const FrameParameters& parameters,

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <optional>
+
 #include "cluster/membership.h"
 #include "codec/frame_encoder.h"
 #include "fusion/frame_fuser.h"
@@ -9,6 +12,8 @@ namespace voxcast {
 // These layers have points of 16 mm or more, for which a subsample of the images serves as well as
 // fusion does.
 inline constexpr int max_unfused_layer_count = 4;
+// These layers of a tile have points of 4 mm or more, so smaller voxels need not be fused.
+inline constexpr int max_coarse_layer_count = 9;
 // A pipeline does not start a frame's fine layers once it has a frame that was captured this much
 // later: no viewer could use them.
 inline constexpr Duration max_fine_layer_lag = 210ms;
@@ -26,7 +31,9 @@ class CaptureEncoder {
                                     const FrameParameters& parameters);
 
   // See FrameFuser::prepare_image().
-  void prepare_image(RigImage image) { fuser_.prepare_image(std::move(image)); }
+  void prepare_image(RigImage image) {
+    (is_coarse_ ? *coarse_fuser_ : fuser_).prepare_image(std::move(image));
+  }
   // The two steps of encode_images().
   FusedFrame fuse_images(std::span<const RigImage> images, const FrameParameters& parameters,
                          std::vector<Voxel> recycled_voxels = {});
@@ -38,6 +45,8 @@ class CaptureEncoder {
 
  private:
   FrameFuser fuser_;
+  std::optional<FrameFuser> coarse_fuser_;  // For voxels of under 4 mm.
+  std::atomic<bool> is_coarse_ = false;     // The last fused frame was.
   FrameEncoder encoder_;
 };
 

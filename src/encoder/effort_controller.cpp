@@ -69,12 +69,6 @@ constexpr int mean_delay_frame_count = 8;
 
 }  // namespace
 
-// journal/tile-planning.md has the measurements.
-double get_relative_cost(int level) {
-  constexpr double costs[] = {1, 0.9, 0.7, 0.6, 0.15};
-  return costs[std::min<std::size_t>(level, std::size(costs) - 1)];
-}
-
 EffortController::EffortController() : backoffs_(max_level + 1) {}
 
 void EffortController::restrict_to_base_layer() {

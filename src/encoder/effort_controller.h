@@ -12,9 +12,6 @@ namespace voxcast {
 // Level 0 is the full effort. This is the first without fusion, and the last with any fine layer.
 inline constexpr int max_common_effort_level = 4;
 
-// Returns about how much of the full effort's time a frame takes at level.
-double get_relative_cost(int level);
-
 // Chooses the highest effort at which a stage's frames do not queue. A frame's delay is the time
 // that its images waited in the sockets plus its time in the pipeline. A delay that stays above the
 // limit without falling lowers the effort, and the level that failed is tried again after an

@@ -12,7 +12,9 @@ namespace voxcast {
 class FrameFuser::Implementation {
  public:
   explicit Implementation(FusionOptions options)
-      : grid_(options.volume_m, options.voxel_size_m),
+      : grid_(options.volume_m, options.voxel_size_m, options.node_level),
+        voxel_grid_(fusion::StageGrid(options.volume_m, options.voxel_size_m).grid),
+        node_level_(options.node_level),
         parallel_for_(std::move(options.parallel_for)),
         workers_(parallel_for_ ? max_worker_count : 1) {}
 
@@ -51,6 +53,7 @@ class FrameFuser::Implementation {
                                 frame.voxels.data() + brick.first_voxel_index);
     });
     binned_images_.clear();
+    convert_nodes(frame);
     return frame;
   }
 
@@ -65,6 +68,7 @@ class FrameFuser::Implementation {
       samples.append_subsample(stride, frame.voxels);
       frame.outside_sample_count += samples.outside_count;
     }
+    convert_nodes(frame);
     return frame;
   }
 
@@ -116,8 +120,16 @@ class FrameFuser::Implementation {
     return motion;
   }
 
+  void convert_nodes(FusedFrame& frame) const {
+    frame.node_level = node_level_;
+    if (node_level_ == 0) return;
+    for (Voxel& voxel : frame.voxels) {
+      for (std::uint16_t* coordinate : {&voxel.x, &voxel.y, &voxel.z}) *coordinate <<= node_level_;
+    }
+  }
+
   FusedFrame make_empty_frame(std::span<const RigImage> images) const {
-    FusedFrame frame{grid_.grid};
+    FusedFrame frame{voxel_grid_};
     for (const RigImage& image : images) frame.sample_count += image.depths.size();
     return frame;
   }
@@ -166,7 +178,9 @@ class FrameFuser::Implementation {
                       &Brick::sample_count);
   }
 
-  fusion::StageGrid grid_;
+  fusion::StageGrid grid_;  // Of the nodes at node_level_.
+  VoxelGrid voxel_grid_;
+  int node_level_;
   ParallelFor parallel_for_;
   std::vector<Worker> workers_;
   fusion::ImageSamples image_samples_;

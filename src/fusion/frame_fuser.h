@@ -16,12 +16,16 @@ struct FusionOptions {
   double voxel_size_m = 0.004;
   // Empty: all work runs on the calling thread. The output is the same either way.
   ParallelFor parallel_for;
+  // fuse_images() finds the surface at this octree level, and gives each node only its first voxel.
+  // One level saves about two thirds of the time, in the codec too.
+  int node_level = 0;
 };
 
 struct FusedFrame {
   VoxelGrid grid;             // The same for every frame of one FrameFuser.
   std::vector<Voxel> voxels;  // A position may occur more than once.
   bool is_subsample = false;  // The voxels are a sparse sample of the surface.
+  int node_level = 0;         // As in FusionOptions.
   std::size_t sample_count = 0;
   std::size_t outside_sample_count = 0;  // Dropped because they lie outside the volume.
   std::size_t outlier_sample_count = 0;  // Dropped because no other sample is near them.

@@ -7,9 +7,10 @@
 
 namespace voxcast::fusion {
 
-// The voxel grid of a stage. Voxel centers are at multiples of the voxel size.
+// The voxel grid of a stage. Voxel centers are at multiples of the voxel size. With a node_level,
+// it is the grid of that level's octree nodes instead.
 struct StageGrid {
-  StageGrid(const std::array<double, 3>& volume_m, double voxel_size_m);
+  StageGrid(const std::array<double, 3>& volume_m, double voxel_size_m, int node_level = 0);
 
   VoxelGrid grid;
   Int4 extent;  // Voxels along each axis.

@@ -30,8 +30,11 @@ struct TileAssignment {
   // Absent for a spare, which publishes nothing until a later plan gives it a box. Subscribers
   // subscribe to it too, so that a failover needs no handshake.
   std::optional<TileBox> box;
+  std::uint8_t min_effort_level = 0;  // Above 0 if the pool is too small. See EffortController.
   bool operator==(const TileAssignment&) const = default;
-  static auto get_fields(auto& self) { return std::tie(self.tile_id, self.encoder, self.box); }
+  static auto get_fields(auto& self) {
+    return std::tie(self.tile_id, self.encoder, self.box, self.min_effort_level);
+  }
 };
 
 // From a base encoder to the tile encoders and to its subscribers. Of two plans, the one with the
@@ -45,7 +48,6 @@ struct TilePlan {
   std::vector<TileAssignment> tiles;
   NodeName planner = {};
   std::uint8_t needed_encoder_count = 0;  // Without spares. The pool may have fewer.
-  std::uint8_t min_effort_level = 0;      // Above 0 if it has too few. See EffortController.
 
   // Returns the codec's Tile::plan_number.
   std::uint64_t get_number() const {
@@ -68,7 +70,7 @@ struct TilePlan {
   bool operator==(const TilePlan&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.stage, self.first_capture_time, self.tiles, self.planner,
-                    self.needed_encoder_count, self.min_effort_level);
+                    self.needed_encoder_count);
   }
 };
 
@@ -76,7 +78,8 @@ struct TileFrameReport {
   ClusterTime capture_time;
   Duration age{};       // At its last layer.
   Duration duration{};  // From its last image to its last layer.
-  // That without the wait for earlier frames, and scaled to the full effort. 0 without fusion.
+  // That with a quarter of the wait for earlier frames, scaled to the full effort. 0 without
+  // fusion.
   Duration full_work_duration{};
   std::uint32_t cell_count = 0;
   bool is_complete = false;  // It has every layer.

@@ -90,8 +90,9 @@ class FrameEncoder::Implementation {
     const SourceTree& source = frame.source_builder.build_tree(
         voxels, get_tile_box(parameters.tile), std::max(options_.cell_level, min_cell_level),
         options_.max_base_layer_size, options_.parallel_for);
-    const LadderParameters ladder =
+    LadderParameters ladder =
         choose_ladder_parameters(source, options_, ladder_, parameters.tile.has_value());
+    if (ladder.surface_level <= parameters.source_level) ladder.surface_level = 0;
     const int cell_level = ladder.cell_level;
     const bool has_reference = !parameters.key_only && grid == header_.grid && ladder == ladder_ &&
                                parameters.capture_time > capture_time_;
@@ -115,7 +116,7 @@ class FrameEncoder::Implementation {
                .has_isolated_voxels = !source.isolated_voxels.empty(),
                .tile = parameters.tile};
     create_layers(parameters, has_reference ? capture_time_ : parameters.capture_time, frame);
-    choose_upsampler_model(frame);
+    choose_upsampler_model(frame, parameters.source_level == 0);
     frame.header = header_;
     capture_time_ = parameters.capture_time;
   }
@@ -143,9 +144,9 @@ class FrameEncoder::Implementation {
   }
 
   // The kind of surface changes rarely, so most frames keep the previous choice.
-  void choose_upsampler_model(FrameState& frame) {
+  void choose_upsampler_model(FrameState& frame, bool has_voxels) {
     constexpr int frame_interval = 16;
-    if (frame.layers.size() > 1 && ladder_.surface_level == 0 &&
+    if (has_voxels && frame.layers.size() > 1 && ladder_.surface_level == 0 &&
         frame_index_ >= next_model_frame_index_) {
       header_.upsampler_model_index = frame.trunk.choose_upsampler_model();
       next_model_frame_index_ = frame_index_ + frame_interval;

@@ -13,6 +13,14 @@ int compute_cell_level(const StageRecord& stage) {
   return std::clamp(static_cast<int>(std::log2(max_cell_size_m / stage.voxel_size_m)), 4, 15);
 }
 
+// journal/tile-planning.md has the measurements. Smaller voxels allow coarse fusion.
+double get_relative_cost(int effort_level, int cell_level) {
+  constexpr std::array costs = {1.0, 0.9, 0.7, 0.6, 0.15},
+                       small_voxel_costs = {1.0, 0.9, 0.38, 0.25, 0.1};
+  return (cell_level > 4 ? small_voxel_costs
+                         : costs)[std::min<std::size_t>(effort_level, costs.size() - 1)];
+}
+
 std::vector<FloorCell> list_floor_cells(std::span<const Voxel> voxels, int cell_level) {
   constexpr std::size_t max_read_count = 100'000;
   boost::unordered_flat_set<std::uint64_t> keys;

@@ -18,6 +18,10 @@ using FloorCell = std::array<std::uint16_t, 2>;
 // A cell has an edge of 2^level voxels.
 int compute_cell_level(const StageRecord& stage);
 
+// Returns about how much of the full effort's time a tile's frame takes at an EffortController's
+// level.
+double get_relative_cost(int effort_level, int cell_level);
+
 // Reads a subsample of a large frame, so it may miss a cell that a surface only grazes.
 std::vector<FloorCell> list_floor_cells(std::span<const Voxel> voxels, int cell_level);
 

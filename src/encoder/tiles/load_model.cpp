@@ -23,9 +23,13 @@ constexpr double usual_imbalance = 1.15;
 constexpr double cost_tolerance = 1.15;
 // A machine that stalls is as late with a smaller tile, so it would otherwise shrink to nothing.
 constexpr double min_share_of_mean = 0.3;
-// All tiles lower their effort if the typical one would take this many frame intervals, and raise
+// A tile lowers its effort if it would take this many frame intervals, and raises
 // it if it would then take at most that many.
 constexpr double max_frame_load = 1.1, max_raised_frame_load = 0.9;
+constexpr Duration raise_delay = 1s;
+// A cheaper frame overstates the full effort's cost, so that limit grows to this within the delay.
+constexpr double max_probed_frame_load = 1.4, probe_delay_s = 30;
+constexpr Duration plan_lead = 100ms, plan_duration = 130ms;
 
 }  // namespace
 
@@ -42,9 +46,12 @@ LoadModel::LoadModel(const StageRecord& stage)
       median_cell_cost_(max_target_duration_s /
                         ((default_tile_voxel_count + overhead_voxel_count) * cells_per_voxel_)) {}
 
-void LoadModel::update_model(TimePoint now, std::vector<FloorCell> cells, const TileList& tiles,
-                             const PoolMonitor& monitor) {
-  cells_ = std::move(cells);
+void LoadModel::update_model(TimePoint now, ClusterTime frame_time, std::vector<FloorCell> cells,
+                             const TileList& tiles, const PoolMonitor& monitor) {
+  update_cell_weight(cells, tiles, monitor);
+  forecaster_.add_frame(frame_time, std::move(cells));
+  cells_ = forecaster_.predict_cells(plan_lead);
+  later_cells_ = forecaster_.predict_cells(plan_lead + plan_duration);
   cell_costs_.clear();
   std::vector<double> costs;
   for (const TileAssignment& tile : tiles) {
@@ -54,6 +61,21 @@ void LoadModel::update_model(TimePoint now, std::vector<FloorCell> cells, const 
   }
   std::ranges::sort(costs);
   if (!costs.empty()) median_cell_cost_ = costs[(costs.size() - 1) / 2];
+}
+
+void LoadModel::update_cell_weight(const std::vector<FloorCell>& cells, const TileList& tiles,
+                                   const PoolMonitor& monitor) {
+  constexpr double smoothing = 0.1, min_weight = 0.2, max_weight = 1.5;
+  double reported_count = 0, count = 0;
+  for (const TileAssignment& tile : tiles) {
+    const std::optional<std::uint32_t> cell_count = monitor.find_cell_count(tile.encoder);
+    if (!tile.box || !cell_count) continue;
+    reported_count += *cell_count;
+    count += count_tile_cells(cells, cell_level_, *tile.box);
+  }
+  if (2 * count > cells.size())
+    cell_weight_ = std::lerp(cell_weight_,
+                             std::clamp(reported_count / count, min_weight, max_weight), smoothing);
 }
 
 double LoadModel::get_overhead_cell_count() const {
@@ -73,16 +95,17 @@ LoadModel::Demand LoadModel::compute_demand(const TileList& tiles) const {
     speed_sum += tile.box ? 1 / get_cell_cost(tile.encoder) : 0;
   const double speed = speed_sum > 0 ? speed_sum / count_boxes(tiles) : 1 / median_cell_cost_;
   const double capacity = std::max(target_duration_s_ * speed - get_overhead_cell_count(), 1.0);
-  Demand demand{.encoder_count = usual_imbalance * cells_.size() / capacity};
+  Demand demand{.encoder_count = usual_imbalance * cell_weight_ * cells_.size() / capacity};
   demand.max_tile_count = std::clamp<std::size_t>(
-      std::lround(cells_.size() / (min_tile_voxel_count * cells_per_voxel_)), 1, max_tile_id);
+      std::lround(cell_weight_ * cells_.size() / (min_tile_voxel_count * cells_per_voxel_)), 1,
+      max_tile_id);
   demand.tile_count =
       std::clamp<std::size_t>(std::ceil(demand.encoder_count), 1, demand.max_tile_count);
   return demand;
 }
 
 void LoadModel::divide_stage(const std::vector<TileAssignment*>& owners) const {
-  const double overhead = get_overhead_cell_count();
+  const double overhead = get_overhead_cell_count() / cell_weight_;
   double speed_sum = 0;
   for (const TileAssignment* tile : owners) speed_sum += 1 / get_cell_cost(tile->encoder);
   std::vector<TileShare> shares;
@@ -92,38 +115,61 @@ void LoadModel::divide_stage(const std::vector<TileAssignment*>& owners) const {
                                1 + min_share_of_mean * cells_.size() / owners.size()),
                       tile->box});
   }
-  const std::vector<std::optional<TileBox>> boxes = divide_floor(cells_, cell_level_, shares);
+  const std::vector<std::optional<TileBox>> boxes =
+      divide_floor(cells_, cell_level_, shares, later_cells_);
   for (std::size_t index = 0; index < owners.size(); ++index) owners[index]->box = boxes[index];
 }
 
-// Returns the seconds that each tile takes at full effort, in ascending order.
-std::vector<double> LoadModel::predict_durations(const TileList& tiles) const {
-  std::vector<double> durations_s;
-  for (const TileAssignment& tile : tiles) {
-    if (!tile.box) continue;
-    durations_s.push_back(
-        (count_tile_cells(cells_, cell_level_, *tile.box) + get_overhead_cell_count()) *
-        get_cell_cost(tile.encoder));
-  }
-  std::ranges::sort(durations_s);
-  return durations_s;
+// Returns the seconds that the tile takes at full effort; 0 for a spare.
+double LoadModel::predict_duration(const TileAssignment& tile) const {
+  if (!tile.box) return 0;
+  const double cell_count =
+      cell_weight_ * std::max(count_tile_cells(cells_, cell_level_, *tile.box),
+                              count_tile_cells(later_cells_, cell_level_, *tile.box));
+  return (cell_count + get_overhead_cell_count()) * get_cell_cost(tile.encoder);
 }
 
 double LoadModel::predict_lateness(const TileList& tiles) const {
-  return predict_durations(tiles).back() / target_duration_s_;
+  double duration_s = 0;
+  for (const TileAssignment& tile : tiles)
+    duration_s = std::max(duration_s, predict_duration(tile));
+  return duration_s / target_duration_s_;
 }
 
-int LoadModel::choose_effort_level(const TileList& tiles, int previous_level) const {
-  const std::vector<double> durations_s = predict_durations(tiles);
-  if (durations_s.empty()) return 0;
+void LoadModel::choose_effort_levels(TimePoint now, TileList& tiles) {
+  std::vector<double> loads;
+  for (const TileAssignment& tile : tiles)
+    loads.push_back(predict_duration(tile) / frame_interval_s_);
+  std::vector<double> sorted_loads = loads;
+  std::ranges::sort(sorted_loads, std::greater());
+  for (std::size_t index = 0; index < tiles.size(); ++index) {
+    TileAssignment& tile = tiles[index];
+    if (!tile.box) {
+      tile.min_effort_level = 0;
+      continue;
+    }
+    const double load = std::max(loads[index], sorted_loads[count_boxes(tiles) / 2]);
+    tile.min_effort_level =
+        choose_effort_level(now, load, tile.min_effort_level, effort_histories_[tile.encoder]);
+  }
+}
+
+int LoadModel::choose_effort_level(TimePoint now, double load, int previous_level,
+                                   EffortHistory& history) const {
   // Only frames with fusion are measured.
   if (cell_costs_.empty()) return std::min(previous_level, max_common_effort_level - 1);
-  const double load = durations_s[durations_s.size() / 2] / frame_interval_s_;
+  const double max_raised_load =
+      std::lerp(max_raised_frame_load, max_probed_frame_load,
+                std::min(to_seconds(now - history.change_time) / probe_delay_s, 1.0));
   int level = 0;
+  // Level 1 saves less than the error of a prediction.
   while (level < max_common_effort_level &&
-         load * get_relative_cost(level) >
-             (level < previous_level ? max_raised_frame_load : max_frame_load))
-    ++level;
+         load * get_relative_cost(level, cell_level_) >
+             (level < previous_level ? max_raised_load : max_frame_load))
+    level = std::max(level + 1, 2);
+  if (level >= previous_level) history.next_raise_time = now + raise_delay;
+  if (now < history.next_raise_time) level = std::max(level, previous_level);
+  if (level != previous_level) history.change_time = now;
   return level;
 }
 

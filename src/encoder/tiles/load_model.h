@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "encoder/tiles/floor_cells.h"
+#include "encoder/tiles/motion_forecaster.h"
 #include "encoder/tiles/pool_monitor.h"
 
 namespace voxcast {
@@ -23,8 +23,8 @@ class LoadModel {
 
   explicit LoadModel(const StageRecord& stage);
 
-  void update_model(TimePoint now, std::vector<FloorCell> cells, const TileList& tiles,
-                    const PoolMonitor& monitor);
+  void update_model(TimePoint now, ClusterTime frame_time, std::vector<FloorCell> cells,
+                    const TileList& tiles, const PoolMonitor& monitor);
 
   // A frame costs as much as this many cells more than it has.
   double get_overhead_cell_count() const;
@@ -39,17 +39,32 @@ class LoadModel {
   void divide_stage(const std::vector<TileAssignment*>& owners) const;
   // Returns the slowest tile's duration at full effort, over the target. Requires a box.
   double predict_lateness(const TileList& tiles) const;
-  // Returns the highest effort that the typical tile sustains. Each tile would otherwise find its
-  // own, by probes that viewers see.
-  int choose_effort_level(const TileList& tiles, int previous_level) const;
+  // Sets the highest effort that each tile and the median tile sustain. A tile would otherwise find
+  // its level with a queue, and with probes that viewers see.
+  void choose_effort_levels(TimePoint now, TileList& tiles);
 
  private:
-  std::vector<double> predict_durations(const TileList& tiles) const;
+  struct EffortHistory {
+    TimePoint change_time;
+    TimePoint next_raise_time = TimePoint::min();
+  };
+
+  void update_cell_weight(const std::vector<FloorCell>& cells, const TileList& tiles,
+                          const PoolMonitor& monitor);
+  double predict_duration(const TileAssignment& tile) const;
+  int choose_effort_level(TimePoint now, double load, int previous_level,
+                          EffortHistory& history) const;
 
   int cell_level_;
   double cells_per_voxel_;
   double frame_interval_s_, target_duration_s_;
-  std::vector<FloorCell> cells_;
+  MotionForecaster forecaster_;
+  // When a new plan would apply, and when the next one would.
+  std::vector<FloorCell> cells_, later_cells_;
+  // The cells that tiles report over those counted here, which include confetti and miss some
+  // edges.
+  double cell_weight_ = 1;
+  std::map<NodeName, EffortHistory> effort_histories_;
   std::map<NodeName, double> cell_costs_;
   double median_cell_cost_;
 };

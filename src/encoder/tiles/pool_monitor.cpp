@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <utility>
 
 namespace voxcast {
@@ -23,7 +24,8 @@ constexpr Duration listing_grace = 400ms, box_grace = 300ms, connection_grace = 
 constexpr Duration min_exclusion = 500ms, max_exclusion = 8s;
 // The first frames of a box allocate memory and have no references.
 constexpr int unmeasured_frame_count = 2;
-constexpr double cost_smoothing = 0.1;
+constexpr int min_cost_sample_count = 3;
+constexpr double cost_smoothing = 0.07;
 // One frame raises the cost by at most cost_smoothing times this ratio.
 constexpr double max_cost_ratio = 4;
 constexpr Duration cost_lifetime = 10s;
@@ -40,17 +42,18 @@ void PoolMonitor::record_report(TimePoint now, const NodeName& name, const TileR
   Encoder& encoder = encoders_[name];
   const std::optional<TileFrameReport> previous = std::exchange(encoder.report, report).frame;
   encoder.report_time = now;
-  if (!report.frame || report.frame->full_work_duration <= 0us ||
-      (previous && previous->capture_time == report.frame->capture_time) ||
-      ++encoder.frame_count <= unmeasured_frame_count)
+  if (!report.frame || (previous && previous->capture_time == report.frame->capture_time) ||
+      ++encoder.frame_count <= unmeasured_frame_count || report.frame->full_work_duration <= 0us)
     return;
-  const double cost_s = to_seconds(report.frame->full_work_duration) /
-                        (report.frame->cell_count + overhead_cell_count_);
-  if (now >= encoder.cost_expiry_time) encoder.cell_cost_s = cost_s;
-  const double weight = std::max(cost_smoothing, 1.0 / (encoder.frame_count - 1));
-  encoder.cell_cost_s +=
-      weight * (std::min(cost_s, max_cost_ratio * encoder.cell_cost_s) - encoder.cell_cost_s);
+  if (report.frame->cell_count < 2 * overhead_cell_count_) return;  // It would measure mainly that.
+  double cost_s = to_seconds(report.frame->full_work_duration) /
+                  (report.frame->cell_count + overhead_cell_count_);
+  if (now >= encoder.cost_expiry_time) encoder.cost_sample_count = 0;
   encoder.cost_expiry_time = now + cost_lifetime;
+  if (++encoder.cost_sample_count > min_cost_sample_count)
+    cost_s = std::min(cost_s, max_cost_ratio * encoder.cell_cost_s);
+  encoder.cell_cost_s = std::lerp(encoder.cell_cost_s, cost_s,
+                                  std::max(cost_smoothing, 1.0 / encoder.cost_sample_count));
 }
 
 // Rigs and relays that most tiles lack are no fault of one encoder.
@@ -148,8 +151,17 @@ const TileReport* PoolMonitor::find_candidate(TimePoint now, const NodeName& nam
 
 std::optional<double> PoolMonitor::find_cell_cost(TimePoint now, const NodeName& name) const {
   const auto entry = encoders_.find(name);
-  if (entry == encoders_.end() || now >= entry->second.cost_expiry_time) return std::nullopt;
+  if (entry == encoders_.end() || now >= entry->second.cost_expiry_time ||
+      entry->second.cost_sample_count < min_cost_sample_count)
+    return std::nullopt;
   return entry->second.cell_cost_s;
+}
+
+std::optional<std::uint32_t> PoolMonitor::find_cell_count(const NodeName& name) const {
+  const auto entry = encoders_.find(name);
+  if (entry == encoders_.end() || !entry->second.report.frame || entry->second.frame_count == 0)
+    return std::nullopt;
+  return entry->second.report.frame->cell_count;
 }
 
 }  // namespace voxcast

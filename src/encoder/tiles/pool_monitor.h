@@ -33,6 +33,8 @@ class PoolMonitor {
   const TileReport* find_candidate(TimePoint now, const NodeName& encoder) const;
   // Returns the seconds for each cell at full effort, if that was measured recently.
   std::optional<double> find_cell_cost(TimePoint now, const NodeName& encoder) const;
+  // Returns the cells of a tile's last frame, unless it has only just got its box.
+  std::optional<std::uint32_t> find_cell_count(const NodeName& encoder) const;
 
  private:
   struct Encoder {
@@ -44,6 +46,7 @@ class PoolMonitor {
     TimePoint healthy_time;  // When it last had no fault. Later than now during a grace period.
     int frame_count = 0;     // Since it got a box.
     double cell_cost_s = 0;
+    int cost_sample_count = 0;
     TimePoint cost_expiry_time = TimePoint::min();
     Duration exclusion_duration{};
     TimePoint exclusion_end_time = TimePoint::min();

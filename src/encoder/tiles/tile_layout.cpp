@@ -26,15 +26,20 @@ bool contains_cell(const TileBox& box, FloorCell cell, int cell_level, int ring_
 
 class FloorDivider {
  public:
-  FloorDivider(std::span<const FloorCell> cells, int cell_level, std::span<const TileShare> shares)
+  FloorDivider(std::array<std::span<const FloorCell>, 2> phases, int cell_level,
+               std::span<const TileShare> shares)
       : cell_level_(cell_level), shares_(shares.begin(), shares.end()), boxes_(shares.size()) {
     std::vector<double> loads(shares.size());
-    for (const FloorCell position : cells) {
-      const auto owner = std::ranges::find_if(shares, [&](const TileShare& share) {
-        return share.previous_box && contains_cell(*share.previous_box, position, cell_level);
-      });
-      cells_.push_back({position, static_cast<std::size_t>(owner - shares.begin())});
-      if (owner != shares.end()) loads[cells_.back().owner] += 1 / owner->weight;
+    for (std::uint32_t phase = 0; phase < phases.size(); ++phase) {
+      for (const FloorCell position : phases[phase]) {
+        // A forecast may leave the grid, where no cut can lie.
+        if (!contains_cell({}, position, cell_level)) continue;
+        const auto owner = std::ranges::find_if(shares, [&](const TileShare& share) {
+          return share.previous_box && contains_cell(*share.previous_box, position, cell_level);
+        });
+        cells_.push_back({position, static_cast<std::uint32_t>(owner - shares.begin()), phase});
+        if (owner != shares.end()) loads[cells_.back().owner] += 1 / owner->weight;
+      }
     }
     // A new tile starts beside the one with the highest load.
     for (std::size_t index = 0; index < shares.size(); ++index) {
@@ -56,7 +61,8 @@ class FloorDivider {
  private:
   struct Cell {
     FloorCell position;
-    std::size_t owner;  // An index of shares_, or its size.
+    std::uint32_t owner;  // An index of shares_, or its size.
+    std::uint32_t phase;  // 1 for one of the later cells.
   };
   struct Cut {
     double cost = std::numeric_limits<double>::infinity();
@@ -97,17 +103,23 @@ class FloorDivider {
     const auto get_coordinate = [axis](const Cell& cell) -> int { return cell.position[axis]; };
     const auto [first_cell, last_cell] = std::ranges::minmax(cells, {}, get_coordinate);
     const int first = get_coordinate(first_cell), width = get_coordinate(last_cell) - first + 1;
-    // By owner, then by column: the cells below that column. The last row has all owners.
-    const std::size_t all_owners = shares_.size() + 1;
-    std::vector<std::vector<int>> sums(all_owners + 1, std::vector<int>(width + 1));
+    // By owner, then by column: the cells below that column. The last two rows are by phase
+    // instead.
+    const std::size_t first_phase_row = shares_.size() + 1;
+    std::vector<std::vector<int>> sums(first_phase_row + 2, std::vector<int>(width + 1));
     for (const Cell& cell : cells) {
-      for (const std::size_t row : {cell.owner, all_owners})
+      for (const std::size_t row : {std::size_t{cell.owner}, first_phase_row + cell.phase})
         ++sums[row][get_coordinate(cell) - first + 1];
     }
     for (std::vector<int>& row : sums) std::partial_sum(row.begin(), row.end(), row.begin());
+    // Returns the cells in a range of columns over all cells, in the phase that has more there.
     const auto get_fraction = [&](int begin, int end) {
-      return 1.0 * (sums[all_owners][std::min(end, width)] - sums[all_owners][std::max(begin, 0)]) /
-             cells.size();
+      const auto count_cells = [&](const std::vector<int>& row) {
+        return row[std::min(end, width)] - row[std::max(begin, 0)];
+      };
+      const std::vector<int>&early = sums[first_phase_row], &late = sums[first_phase_row + 1];
+      return 1.0 * std::max(count_cells(early), count_cells(late)) /
+             std::max(early[width], late[width]);
     };
 
     double total_weight = 0, lower_weight = 0;
@@ -143,8 +155,9 @@ class FloorDivider {
 }  // namespace
 
 std::vector<std::optional<TileBox>> divide_floor(std::span<const FloorCell> cells, int cell_level,
-                                                 std::span<const TileShare> shares) {
-  return FloorDivider(cells, cell_level, shares).divide_cells();
+                                                 std::span<const TileShare> shares,
+                                                 std::span<const FloorCell> later_cells) {
+  return FloorDivider({cells, later_cells}, cell_level, shares).divide_cells();
 }
 
 std::size_t count_tile_cells(std::span<const FloorCell> cells, int cell_level, const TileBox& box) {

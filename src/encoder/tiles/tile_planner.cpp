@@ -61,15 +61,16 @@ std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& 
       previous.tiles, [&](const TileAssignment& tile) { return monitor_.has_failed(now, tile); });
   if (!has_failure && now < next_update_time_) return std::nullopt;
   next_update_time_ = now + update_interval;
-  model_.update_model(now, list_cells_(), previous.tiles, monitor_);
+  model_.update_model(now, frame_time_, list_cells_(), previous.tiles, monitor_);
   const LoadModel::Demand demand = model_.compute_demand(previous.tiles);
   TilePlan plan = previous;
   plan.planner = name_;
 
   const bool has_only_tile = count_boxes(plan.tiles) == 1 && list_ready_spares(plan.tiles).empty();
-  const TilingTrigger::TileLoad load{.cell_count = model_.get_cell_count(),
-                                     .may_fit = demand.encoder_count <= max_untiled_encoder_count,
-                                     .only_tile_level = has_only_tile ? plan.min_effort_level : 0};
+  const TilingTrigger::TileLoad load{
+      .cell_count = model_.get_cell_count(),
+      .may_fit = demand.encoder_count <= max_untiled_encoder_count,
+      .only_tile_level = has_only_tile ? plan.find_first_box()->min_effort_level : 0};
   if (previous.has_boxes() ? trigger_.check_end(now, load) : !trigger_.needs_tiles()) {
     if (previous.tiles.empty()) return std::nullopt;
     return number_plan(now, previous, {.stage = plan.stage, .planner = name_}, 2.5);
@@ -79,11 +80,11 @@ std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& 
   const bool only_replaces = !has_vacant_box && plan.has_boxes() &&
                              (has_failure || replace_slow_encoder(now, demand, plan.tiles));
   if (!only_replaces) update_layout(now, demand, has_vacant_box, plan.tiles);
-  plan.min_effort_level = model_.choose_effort_level(plan.tiles, plan.min_effort_level);
+  model_.choose_effort_levels(now, plan.tiles);
   plan.needed_encoder_count = std::max(demand.tile_count, count_boxes(plan.tiles));
   recruit_encoders(now, previous, plan);
 
-  if (plan.tiles == previous.tiles && plan.min_effort_level == previous.min_effort_level &&
+  if (plan.tiles == previous.tiles &&
       (plan.tiles.empty() || (plan.planner == previous.planner && now < renewal_time_)))
     return std::nullopt;
   // The rigs may already be sending the next frame, and any moved box would lose a part of it.
@@ -230,9 +231,9 @@ void TilePlanner::recruit_encoders(TimePoint now, const TilePlan& previous, Tile
     }));
   }
   // Leaves room for the boxes, and for a later planner's name.
-  constexpr std::size_t max_box_size = 12, reserved_size = 100;
+  constexpr std::size_t max_box_size = 12, reserved_size = 80;
   std::size_t size = reserved_size + plan.stage.size();
-  const auto get_size = [](const NodeName& encoder) { return encoder.size() + 3 + max_box_size; };
+  const auto get_size = [](const NodeName& encoder) { return encoder.size() + 4 + max_box_size; };
   for (const TileAssignment& tile : plan.tiles) size += get_size(tile.encoder);
 
   std::vector<NodeName> pool = pool_;

@@ -15,6 +15,9 @@ static_assert(unbounded_tile_end == max_grid_extent && max_tile_id + 1 == max_ti
 constexpr int fusion_margin = 6;  // In voxels.
 // A longer interval between frames is an interruption.
 constexpr Duration max_frame_gap = 250ms;
+// A pipeline that just keeps up finishes a frame in each interval, however long its queue is. A
+// part of a frame's wait therefore counts as work.
+constexpr int wait_divisor = 4;
 // With this fraction of the cells that overloaded it, the encoder returns to its full effort.
 constexpr double relieved_cell_fraction = 0.75;
 
@@ -67,7 +70,7 @@ void TileWorker::apply_plan(TimePoint now, const TilePlan& plan) {
         coordinate = coordinate >> cell_level_ << cell_level_;
     }
   }
-  effort_controller_.set_min_level(plan.min_effort_level);
+  if (assignment != nullptr) effort_controller_.set_min_level(assignment->min_effort_level);
   is_calibrating_ = assignment != nullptr && assignment == plan.find_first_box();
   if (planned_tiles_.size() > max_image_crop_count) planned_tiles_.pop_front();
   std::vector<ImageCrop> crops;
@@ -103,12 +106,15 @@ void TileWorker::submit_frame(TimePoint now, CapturedFrame frame) {
   FrameParameters parameters =
       effort_controller_.start_frame(now, frame, max_layer_count, rigs_.get_socket_delay());
   parameters.tile = tile;
+  // Coarse fusion saves enough to afford the delta forms.
+  if (parameters.layer_limit == max_coarse_layer_count && cell_level_ > 4)
+    parameters.key_only = false;
   std::erase_if(started_frames_, [&](const auto& entry) {
     return now - entry.second.start_time > 2 * max_frame_age;
   });
   const bool is_fused = parameters.layer_limit > max_unfused_layer_count;
   started_frames_[frame.capture_time] = {
-      now, is_fused ? 1 / get_relative_cost(effort_controller_.get_level()) : 0};
+      now, is_fused ? 1 / get_relative_cost(effort_controller_.get_level(), cell_level_) : 0};
   // Several encoders that correct the rigs from different parts of the stage would compete.
   for (ImageCalibration& calibration : frame.calibrations)
     calibration.is_comparable &= is_calibrating_;
@@ -128,7 +134,11 @@ bool TileWorker::record_layer(TimePoint now, const EncodedLayer& layer) {
   }
   if (layer.layer_index + 1 < layer.layer_count) return false;
 
-  const Duration work_duration = now - std::max(frame.start_time, finish_time_);
+  // A frame without fusion passes the others.
+  const TimePoint work_start_time = std::max(frame.start_time, fused_finish_time_);
+  const Duration work_duration =
+      now - work_start_time + (work_start_time - frame.start_time) / wait_divisor;
+  if (frame.full_effort_factor > 0) fused_finish_time_ = now;
   if (!get_publishing_start_time(now)) publishing_start_time_ = now;
   finish_time_ = now;
   last_frame_ = {

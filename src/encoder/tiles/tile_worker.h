@@ -71,7 +71,7 @@ class TileWorker {
   std::uint32_t image_count_ = 0;
   std::uint32_t overload_cell_count_ = 0;  // The most cells since the effort was last full.
   TimePoint match_time_ = TimePoint::min(), finish_time_ = TimePoint::min();
-  TimePoint publishing_start_time_;
+  TimePoint fused_finish_time_ = TimePoint::min(), publishing_start_time_;
   std::optional<TileFrameReport> last_frame_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "encoder/capture_encoder.h"
 #include "relay/relay_cluster_fixture.h"
 #include "rig/rig_server.h"
 
@@ -107,7 +108,7 @@ class TileClusterFixture : public RelayClusterFixture {
                                  std::bind_front(contains_cell, tile));
   }
 
-  static constexpr int layer_count = 12;
+  static constexpr int layer_count = 11;
   std::map<StageName, int> body_counts;
   std::map<NodeName, double> slowdowns;  // By default, a body takes 19 ms.
   std::map<ClusterTime, std::vector<FinishedFrame>> finished_frames;  // Of the stage "main".
@@ -171,8 +172,11 @@ class TileClusterFixture : public RelayClusterFixture {
         }
       }
       const int count = std::min(parameters.layer_limit, layer_count);
-      const double effort =
-          count == 1 ? 0.01 : count * (parameters.key_only ? 0.85 : 1) / layer_count;
+      // Only a tile is fused coarsely.
+      const double fused_effort = count == layer_count ? 1 : parameters.tile ? 0.045 * count : 0.7;
+      const double effort = count <= max_unfused_layer_count
+                                ? 0.02 * count
+                                : fused_effort * (parameters.key_only ? 0.9 : 1);
       const double slowdown = fixture_.slowdowns.try_emplace(name_, 1).first->second;
       const Duration now = fixture_.network.get_time();
       // The base layer has priority over the fine layers of earlier frames.

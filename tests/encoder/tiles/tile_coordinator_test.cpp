@@ -67,8 +67,8 @@ TEST_F(TileCoordinatorTest, AStageTakesEncodersAtASceneCutAndGivesThemBack) {
   start_show(34, 1);
   body_counts["main"] = 24;
   EXPECT_LE(count_incomplete_frames(3s), 1.5 * frames_in_1_s);
-  EXPECT_THAT(count_tiles(), AllOf(Ge(19U), Le(28U)));
   EXPECT_EQ(count_incomplete_frames(1s), 0);
+  EXPECT_THAT(count_tiles(), AllOf(Ge(19U), Le(28U)));
   body_counts["main"] = 4;
   EXPECT_EQ(count_incomplete_frames(2s), 0);
   EXPECT_LE(count_tile_workers(), 8U);
@@ -188,8 +188,7 @@ TEST_F(TileCoordinatorTest, ATileHasEveryCellOfItsBoxWhilePlansAreDelayed) {
   };
   finished_frames.clear();
   for (int round = 0; round < 14; ++round) {
-    for (const auto& [name, encoder] : encoders)
-      slowdowns[name] = 0.5 + 0.25 * random.draw_index(4);
+    for (const auto& [name, encoder] : encoders) slowdowns[name] = 0.3 + 0.5 * random.draw_index(4);
     network.run_for(500ms);
   }
   std::set<std::array<int, 4>> boxes;
@@ -231,7 +230,7 @@ TEST_F(TileCoordinatorTest, StagesShareThePoolByTheirNeeds) {
   EXPECT_GE(count_tiles("main"), 11U);
   body_counts["side"] = 6;
   network.run_for(6s);
-  EXPECT_THAT(count_tiles("main"), AllOf(Ge(7U), Le(9U)));
+  EXPECT_THAT(get_plan("main").tiles.size(), AllOf(Ge(7U), Le(9U)));
   EXPECT_EQ(get_plan("main").tiles.size() + get_plan("side").tiles.size(), 12U);
 }
 

@@ -81,6 +81,15 @@ TEST(TileLayoutTest, AnEmbraceInACornerIsDividedEvenly) {
     EXPECT_LE(count_tile_cells(cells, cell_level, box.value()), 1.7 * cells.size() / 8);
 }
 
+TEST(TileLayoutTest, ACutThroughAWalkerRunsAlongItsPath) {
+  std::vector<FloorCell> cells, later_cells;
+  add_body(10, 10, cells);
+  add_body(15, 10, later_cells);
+  const std::vector<TileShare> shares(2);
+  EXPECT_EQ(divide_floor(cells, cell_level, shares)[0]->end[0], 13U << cell_level);
+  EXPECT_EQ(divide_floor(cells, cell_level, shares, later_cells)[0]->end[1], 12U << cell_level);
+}
+
 TEST(TileLayoutTest, BodiesKeepTheirOwnersAsTheyMoveAndTilesAreAdded) {
   const std::vector<FloorCell> cells = make_bodies(12, 20, 15);
   const auto count_moved_bodies = [&](const Boxes& before, const Boxes& after) {
