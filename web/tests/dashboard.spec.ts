@@ -146,7 +146,7 @@ test("removes the cause of a failed click once the server answers again", async 
   cluster.runCommand("stage", "live", STAGE_NAME);
   await page.goto(cluster.getUrl("Dashboard").href);
   await expect(page.getByText("live", { exact: true })).toBeVisible();
-  await page.route("**/api/*", (route) => route.abort());
+  await page.route("**/api/**", (route) => route.abort());
   await expect(page.locator("main")).toHaveClass("stale");
   page.once("dialog", (dialog) => dialog.accept());
   await page.getByRole("button", { name: "Hold" }).click();
