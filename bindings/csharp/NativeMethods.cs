@@ -30,12 +30,16 @@ namespace Voxcast
             public Transport Transport;
         }
 
+        // Of voxcast_cue. It is read from bytes, so that a poll without a cue allocates nothing.
+        public const int CueSize = 568, CueEndTimeOffset = 8, CueFlagOffset = 16, CueChannelOffset = 20, CueTextOffset = 53;
+
         [DllImport(Library)] public static extern IntPtr voxcast_get_last_error();
         [DllImport(Library)] public static extern long voxcast_get_time_us();
         [DllImport(Library)] public static extern Result voxcast_viewer_connect(ref Options options, out IntPtr viewer);
         [DllImport(Library)] public static extern void voxcast_viewer_close(IntPtr viewer);
         [DllImport(Library)]
         public static extern int voxcast_viewer_get_frame(ViewerHandle viewer, long displayTimeUs, out Frame frame);
+        [DllImport(Library)] public static extern int voxcast_viewer_poll_cue(ViewerHandle viewer, [Out] byte[] cue);
         [DllImport(Library)]
         public static extern long voxcast_viewer_pull_audio(
             ViewerHandle viewer, long outputTimeUs, [Out] float[] samples, UIntPtr frameCount);
@@ -67,8 +71,8 @@ namespace Voxcast
         // The default marshaling of strings uses the ANSI code page on Windows, not UTF-8.
         public static byte[] EncodeText(string text) => text == null ? null : Encoding.UTF8.GetBytes(text + "\0");
 
-        public static string DecodeText(byte[] text) =>
-            text == null ? "" : Encoding.UTF8.GetString(text, 0, Array.IndexOf(text, (byte)0));
+        public static string DecodeText(byte[] text, int offset = 0) =>
+            text == null ? "" : Encoding.UTF8.GetString(text, offset, Array.IndexOf(text, (byte)0, offset) - offset);
 
         public static string DecodeText(IntPtr text)
         {

@@ -57,6 +57,14 @@ namespace Voxcast
         public float VoxelSizeMeters;
     }
 
+    /// <summary>A subtitle, a lighting command or other text that belongs to a capture time. See voxcast_cue.</summary>
+    public struct Cue
+    {
+        public long CaptureTimeUs, EndTimeUs;
+        public bool IsReplaced;
+        public string Channel, Text;
+    }
+
     [StructLayout(LayoutKind.Sequential)]
     public struct HeadPose
     {

@@ -14,6 +14,7 @@ namespace Voxcast
         public const int AudioChannelCount = 2;
 
         readonly ViewerHandle handle;
+        readonly byte[] cueBytes = new byte[CueSize];
         Frame currentFrame;
 
         /// <summary>Returns before the viewer is admitted, and throws VoxcastException for an invalid argument.</summary>
@@ -61,6 +62,19 @@ namespace Voxcast
             bool isNew = voxcast_viewer_get_frame(handle, displayTimeUs, out frame) != 0;
             currentFrame = frame;
             return isNew;
+        }
+
+        /// <summary>Takes the next cue of the frames up to the selected one. Call it after GetFrame(), until it is false.</summary>
+        public bool PollCue(out Cue cue)
+        {
+            cue = default(Cue);
+            if (voxcast_viewer_poll_cue(handle, cueBytes) == 0) return false;
+            cue.CaptureTimeUs = BitConverter.ToInt64(cueBytes, 0);
+            cue.EndTimeUs = BitConverter.ToInt64(cueBytes, CueEndTimeOffset);
+            cue.IsReplaced = BitConverter.ToInt32(cueBytes, CueFlagOffset) != 0;
+            cue.Channel = DecodeText(cueBytes, CueChannelOffset);
+            cue.Text = DecodeText(cueBytes, CueTextOffset);
+            return true;
         }
 
         /// <summary>Copies the selected frame's points, Point.Size bytes each. Replaces a null or short buffer.</summary>

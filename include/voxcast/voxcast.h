@@ -25,6 +25,8 @@ extern "C" {
 #endif
 
 #define VOXCAST_NAME_CAPACITY 65 /* 64 bytes and the terminator. */
+#define VOXCAST_CUE_CHANNEL_CAPACITY 33
+#define VOXCAST_CUE_TEXT_CAPACITY 513
 #define VOXCAST_AUDIO_SAMPLE_RATE_HZ 48000
 #define VOXCAST_AUDIO_CHANNEL_COUNT 2
 
@@ -99,6 +101,17 @@ typedef struct voxcast_frame {
   float voxel_size_m;
 } voxcast_frame;
 
+/* A subtitle, a lighting command or other text that belongs to a capture time. */
+typedef struct voxcast_cue {
+  int64_t capture_time_us;
+  /* It is in effect while the displayed frame's capture_time_us is less, unless the next cue of its
+   * channel, a seek or a change of the stage or of its state comes first. */
+  int64_t end_time_us;
+  int32_t is_replaced; /* It arrives with or after a later cue of its channel, as after a freeze. */
+  char channel[VOXCAST_CUE_CHANNEL_CAPACITY];
+  char text[VOXCAST_CUE_TEXT_CAPACITY]; /* Never interpret it as markup. */
+} voxcast_cue;
+
 typedef struct voxcast_head_pose {
   float position[3];
   float forward[3];
@@ -164,6 +177,11 @@ VOXCAST_API void voxcast_viewer_close(voxcast_viewer* viewer);
  * of the display: decoding pauses after several seconds without a call. */
 VOXCAST_API int voxcast_viewer_get_frame(voxcast_viewer* viewer, int64_t display_time_us,
                                          voxcast_frame* frame);
+
+/* Real-time. Sets *cue to the next cue of the frames up to the displayed one, and returns 1; or
+ * returns 0. Call it until then after voxcast_viewer_get_frame(). Each cue comes once, except that
+ * those in effect come again after a seek. Up to 256 wait; further ones are lost. */
+VOXCAST_API int voxcast_viewer_poll_cue(voxcast_viewer* viewer, voxcast_cue* cue);
 
 /* Real-time. Writes frame_count interleaved stereo frames to samples, in step with the picture if
  * the first is heard at output_time_us; a time in the past means now. Returns the capture time of
@@ -283,6 +301,14 @@ VOXCAST_API voxcast_result voxcast_rig_publish_raw_images(
  * arrives faster than real time is dropped. */
 VOXCAST_API voxcast_result voxcast_rig_publish_audio(voxcast_rig* rig, const int16_t* samples,
                                                      uint32_t frame_count);
+
+/* Attaches text, of at most 512 bytes, to the frame nearest to capture_time_us. That is on the
+ * clock of voxcast_get_time_us(), and up to an hour ahead. Call it before publishing that frame's
+ * image, or the cue comes with a later frame. duration_us is from 0 to 6 hours. channel has 1 to 32
+ * letters, digits, '-', '_' or '.'. It waits for the rig's thread, but not for the network. */
+VOXCAST_API voxcast_result voxcast_rig_publish_cue(voxcast_rig* rig, int64_t capture_time_us,
+                                                   int64_t duration_us, const char* channel,
+                                                   const char* text);
 
 /* Real-time. */
 VOXCAST_API void voxcast_rig_get_status(const voxcast_rig* rig, voxcast_rig_status* status);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "codec/cues/cue_trailer.h"
+
 namespace voxcast {
 namespace {
 
@@ -306,6 +308,10 @@ void StageHistory::correct_off_air_times(Segment& segment) const {
     }
   }
   segment.off_air_times.assign(times.begin(), times.end());
+  for (ArchivedFrame& frame : segment.frames) {
+    if (segment.is_off_air(get_capture_time(frame))) continue;
+    frame[0] = filter_cues(frame[0], [&](const Cue& cue) { return !is_off_air(cue.capture_time); });
+  }
 }
 
 }  // namespace voxcast

@@ -50,6 +50,7 @@ class StageHistory {
   // True if is_off_air() depends on the estimated time of a command.
   bool is_unconfirmed(ClusterTime time) const;
   // Corrects segment.off_air_times, which a node set from the state that it knew when recording.
+  // For the same reason, it removes the off-air cues that on-air frames repeat.
   void correct_off_air_times(Segment& segment) const;
 
  private:

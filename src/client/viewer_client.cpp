@@ -49,7 +49,7 @@ void ViewerClient::switch_stage(TimePoint now, const StageName& stage) {
   audio_fetcher_ = {};
   clock_.handle_stage_switch();
   last_playout_time_.reset();
-  playback_meter_.stop_counting();
+  good_seconds_.stop_counting();
   reconciler_.switch_stage(now, stage);
   update_sessions(now);
 }
@@ -86,6 +86,8 @@ std::optional<ScheduledFrame> ViewerClient::handle_decode_result(TimePoint now, 
   std::optional<ScheduledFrame> frame = std::exchange(decoding_frame_, std::nullopt);
   if (!frame) return std::nullopt;
   if (has_succeeded) frame->has_tile_references = tile_chain_.extend_chains(*decoding_units_);
+  if (has_succeeded && !decoding_units_->units.empty())
+    decoded_cues_ = cue_tracker_.add_frame(*frame, decoding_units_->units[0].payload);
   if (!frame->is_live) return finish_recorded_decode(now, *frame, has_succeeded, decode_duration);
   playout_.finish_decode(now, has_succeeded, decode_duration);
   send_viewer_report(now);
@@ -113,8 +115,8 @@ void ViewerClient::record_playback(TimePoint now, const ScheduledFrame& frame) {
   update_state(now);
   playback_report_.layer_count = frame.layer_count;
   playback_report_.frame_age = playout_time - frame.local_capture_time;
-  playback_meter_.add_frame(now, {playout_time, playback_report_.frame_age, frame.layer_count,
-                                  statistics_.full_layer_count});
+  good_seconds_.add_frame(now, {playout_time, playback_report_.frame_age, frame.layer_count,
+                                statistics_.full_layer_count});
   send_playback_report(now);
 }
 
@@ -123,7 +125,7 @@ void ViewerClient::send_playback_report(TimePoint now) {
   if (!primary || now < next_playback_report_time_) return;
   playback_report_.is_late = statistics_.is_late;
   playback_report_.timing = playback_timer_.take_timing();
-  playback_report_.summary = playback_meter_.take_summary(primary->get_id());
+  playback_report_.summary = good_seconds_.take_summary(primary->get_id());
   send_control_message(transport_, primary->get_id(), std::exchange(playback_report_, {}));
   next_playback_report_time_ = now + playback_report_interval;
 }
@@ -301,7 +303,7 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   } else if (const auto response = parse_join_response(message)) {
     if (response->distance) statistics_.can_rewind = response->status.allows_rewind;
     if (response->clock) add_clock_sample(now, session, *response->clock);
-    if (response->clock) playback_meter_.set_frame_interval(response->frame_interval);
+    if (response->clock) good_seconds_.set_frame_interval(response->frame_interval);
     reconciler_.handle_response(now, session, *response);
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
     session.relay_name = relay_list->sender.name;
@@ -328,9 +330,9 @@ void ViewerClient::handle_pong(TimePoint now, RelaySession& session, const Clock
   if (pong.status.frame_age > 0us && clock_.is_too_old(now, age)) record_arrival_age(now, age);
   // Without frames there is no PlaybackReport.
   if (now >= next_playback_report_time_ + playback_report_interval &&
-      playback_meter_.has_unsent_totals()) {
+      good_seconds_.has_unsent_totals()) {
     send_control_message(transport_, session.get_id(),
-                         playback_meter_.take_summary(session.get_id()));
+                         good_seconds_.take_summary(session.get_id()));
   }
   request_directory(session);
 }
@@ -406,10 +408,10 @@ void ViewerClient::update_state(TimePoint now) {
     state = now - *last_playout_time_ < interruption_threshold ? ViewerState::Playing
                                                                : ViewerState::Interrupted;
   }
-  playback_meter_.set_frames_expected(now,
-                                      is_live() && statistics_.admission_time &&
-                                          (primary ? primary->get_status().is_media_allowed
-                                                   : statistics_.stage_state == StageState::Live));
+  good_seconds_.set_frames_expected(now,
+                                    is_live() && statistics_.admission_time &&
+                                        (primary ? primary->get_status().is_media_allowed
+                                                 : statistics_.stage_state == StageState::Live));
   statistics_.is_late =
       (state == ViewerState::Connecting || state == ViewerState::Interrupted) &&
       now < late_arrival_time_ + lateness_report_delay &&

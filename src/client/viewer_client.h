@@ -6,8 +6,9 @@
 
 #include "client/audio_delay.h"
 #include "client/audio_fetcher.h"
+#include "client/cue_tracker.h"
 #include "client/display_gate.h"
-#include "client/playback_meter.h"
+#include "client/good_second_counter.h"
 #include "client/playback_timer.h"
 #include "client/recorded/time_shift.h"
 #include "client/session/session_reconciler.h"
@@ -69,6 +70,9 @@ class ViewerClient : public ConnectionHandler {
   const FrameUnits* poll_decode_job(TimePoint now);
   std::optional<ScheduledFrame> handle_decode_result(TimePoint now, bool has_succeeded,
                                                      Duration decode_duration);
+  // Returns the new cues of the frame that handle_decode_result() has just returned. The driver
+  // holds them until it displays that frame or a later one with the same get_playback_epoch().
+  const std::vector<ReceivedCue>& get_decoded_cues() const { return decoded_cues_; }
   // Call when a frame first appears, with its age, for the operator's timings. A repeat is ignored.
   void record_display(ClusterTime capture_time, Duration age) {
     playback_timer_.record_display(capture_time, age);
@@ -161,8 +165,10 @@ class ViewerClient : public ConnectionHandler {
   Duration arrival_age_{};                          // Of the last base layer.
   TimePoint late_arrival_time_ = TimePoint::min();  // Of the last one, if it was too old.
   TimePoint timely_arrival_time_ = TimePoint::min();
+  CueTracker cue_tracker_;
+  std::vector<ReceivedCue> decoded_cues_;
   PlaybackReport playback_report_;
-  PlaybackMeter playback_meter_;
+  GoodSecondCounter good_seconds_;
   PlaybackTimer playback_timer_{options_.seed};
   TimePoint next_playback_report_time_ = TimePoint::min();
 };

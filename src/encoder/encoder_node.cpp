@@ -91,6 +91,7 @@ void EncoderNode::publish_layer(TimePoint now, const StageName& name, SharedLaye
     layer = std::make_shared<const EncodedLayer>(std::move(only_layer));
   }
   timing_log_.record_layer(cluster_now, name, *layer);
+  layer = stage.cues.attach_cues(std::move(layer));
   SharedLayer live_layer = layer;
   if (layer->layer_index == 0) {
     EncodedLayer base_layer = *layer;
@@ -303,7 +304,8 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
           .frame_rate_hz = record.frame_rate_hz,
           .handle_frame = handle_frame,
           .handle_audio = handle_audio,
-          .handle_image = std::bind_front(&StagePipeline::prepare_image, stage.pipeline.get())});
+          .handle_image = std::bind_front(&StagePipeline::prepare_image, stage.pipeline.get()),
+          .handle_cue = std::bind_front(&CueScheduler::add_cue, &stage.cues)});
   if (stage.effort_controller.is_restricted())
     stage.rigs->limit_images(now, stage.effort_controller.get_image_limits());
   stage.rigs->set_membership(now, membership_);
@@ -334,7 +336,7 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
   const int layer_limit = encodes_unrequested_layers() || spool_needs_all_layers(stage.record.name)
                               ? max_layer_count
                               : get_layer_limit(publisher_.get_demand(stage.record.name));
-  const FrameParameters parameters =
+  FrameParameters parameters =
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
   const EffortController& effort = stage.effort_controller;
   stage.status.reduced_frame_count += effort.omits_layers() && !effort.is_restricted();
@@ -346,6 +348,8 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
   const ClusterTime cluster_now = timebase_.get_cluster_time(now);
   timing_log_.record_match(cluster_now, stage.record.name, frame.capture_time,
                            cluster_now - (now - frame.send_time) - frame.capture_time);
+  std::ignore = stage.cues.start_frame(publisher_.get_stage_state(stage.record.name),
+                                       stage.record.frame_rate_hz, parameters.capture_time);
   stage.pipeline->submit_frame(std::move(frame), parameters);
 }
 

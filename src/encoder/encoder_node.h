@@ -8,6 +8,7 @@
 #include "cluster/timebase.h"
 #include "codec/frame_encoder.h"
 #include "delivery/sample_window.h"
+#include "encoder/cue_scheduler.h"
 #include "encoder/effort_controller.h"
 #include "encoder/rig_probes.h"
 #include "encoder/stage_pipeline.h"
@@ -96,6 +97,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
     EffortController effort_controller{};
     std::unique_ptr<StagePipeline> pipeline;
     std::unique_ptr<RigSubscriber> rigs;
+    CueScheduler cues{};
     TimePoint stop_time;             // Advances while the stage is assigned or has subscribers.
     bool is_only_recording = false;  // It runs beyond stop_time, for the spool.
     TimePoint idle_time = TimePoint::min();      // Advances with each frame.

@@ -68,6 +68,7 @@ enum class MessageType : std::uint8_t {
   RigHeartbeat = 0x81,
   RigImage = 0x82,
   RigAudio = 0x83,
+  RigCue = 0x84,
 };
 
 inline MessageType get_message_type(ByteSpan message) {

@@ -1,5 +1,8 @@
 #include "relay/relay_backbone.h"
 
+#include "backbone/cue_gate.h"
+#include "codec/cues/cue_trailer.h"
+
 namespace voxcast {
 namespace {
 
@@ -221,8 +224,14 @@ RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& n
   const auto forward_layer = [this, id, name](TimePoint now, const SharedLayer& layer) {
     if (!may_forward_media()) return;
     check_revocations(now);
+    // The encoder may have missed a command.
+    const auto is_cue_allowed = [&](const Cue& cue) {
+      return may_carry_cue(stages_.at(name).subscriber->get_stage_state(),
+                           find_stage(*membership_, name)->frame_rate_hz,
+                           layer->frame_id.capture_time, cue);
+    };
     publisher_.publish_layer(now, timebase_.get_cluster_time(now), name, layer);
-    broadcast_update_(now, ShardLayer{id, layer});
+    broadcast_update_(now, ShardLayer{id, filter_cues(layer, is_cue_allowed)});
     if (layer->tile_id == 0) record_layer_timing(now, name, *layer);
   };
   const auto forward_audio = [this, id, name](TimePoint now, const AudioPacket& packet) {

@@ -5,6 +5,7 @@
 
 #include "archive/archive_routes.h"
 #include "archive/tiled_frame.h"
+#include "codec/cues/cue_trailer.h"
 #include "codec/frame_decoder.h"
 #include "rig/sources/point_cloud_image.h"
 
@@ -18,6 +19,8 @@ constexpr std::size_t queue_capacity = archive_routes::transfer_timeout / segmen
 constexpr IntervalIndex lead_interval_count = 2;
 // Recorded and new frame times may differ by rounding and jitter.
 constexpr Duration frame_time_tolerance = 4ms;
+// From a cue to the first frame that carries it, unless that was late.
+constexpr Duration max_own_frame_distance = 200ms;
 
 }  // namespace
 
@@ -56,6 +59,15 @@ Result<RigImage> SegmentPlayer::read_image(ClusterTime capture_time) {
   const auto [decoded, recorded_time] = find_position(capture_time);
   while (decoded != nullptr && !decoded->images.empty() &&
          decoded->images.begin()->first <= recorded_time + frame_time_tolerance) {
+    const ClusterTime frame_time = decoded->images.begin()->first;
+    for (Cue& cue : decoded->cues[frame_time]) {
+      // A broadcast may start within a cue, which then starts with it.
+      const Duration age = frame_time - cue.capture_time;
+      if (age > max_own_frame_distance && age >= cue.duration) continue;
+      cue.duration = std::clamp(cue.duration - age, 0us, cue.duration);
+      cue.capture_time = capture_time;
+      cues_.push_back(std::move(cue));
+    }
     image_ = std::move(decoded->images.extract(decoded->images.begin()).mapped());
   }
   return image_;
@@ -74,6 +86,7 @@ bool SegmentPlayer::read_recorded_block(ClusterTime capture_time, AudioBlock& ou
 
 SegmentPlayer::DecodedSegment SegmentPlayer::decode_segment(Segment segment, double voxel_size_m) {
   std::map<ClusterTime, Result<RigImage>> images;
+  std::map<ClusterTime, std::vector<Cue>> cues;
   FrameDecoder decoder;
   PointCloud points;
   for (const TiledFrame& frame : join_tiles(segment)) {
@@ -81,12 +94,13 @@ SegmentPlayer::DecodedSegment SegmentPlayer::decode_segment(Segment segment, dou
     const Status status = decoder.decode(make_frame_units(frame, Form::Delta), points);
     // An off-air frame is decoded only as the reference of the next one.
     if (segment.is_off_air(frame_time)) points.clear();
+    if (!segment.is_off_air(frame_time)) cues[frame_time] = read_cues(*frame.layers[0]);
     images.emplace(frame_time,
                    status ? Result(make_point_cloud_image(points, voxel_size_m)) : status.error());
   }
   segment.frames.clear();
   segment.tiles.clear();
-  return {std::move(segment), std::move(images)};
+  return {std::move(segment), std::move(images), std::move(cues)};
 }
 
 SegmentPlayer::Position SegmentPlayer::find_position(ClusterTime capture_time) {

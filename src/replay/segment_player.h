@@ -5,6 +5,8 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <utility>
+#include <vector>
 
 #include "archive/segment.h"
 #include "audio/audio_source.h"
@@ -32,6 +34,7 @@ class SegmentPlayer : public ImageSource, public AudioSource {
   bool is_finished();
 
   Result<RigImage> read_image(ClusterTime capture_time) override;
+  std::vector<Cue> take_cues() override { return std::exchange(cues_, {}); }
   // Gives silence where no sound plays, since frames without sound count as a loss in a recording.
   bool read_block(ClusterTime capture_time, AudioBlock& output) override;
   // The same, but returns false instead of silence.
@@ -41,6 +44,7 @@ class SegmentPlayer : public ImageSource, public AudioSource {
   struct DecodedSegment {
     Segment segment;                                 // Without frames.
     std::map<ClusterTime, Result<RigImage>> images;  // Those not played yet.
+    std::map<ClusterTime, std::vector<Cue>> cues;    // By frame.
   };
   struct Position {
     DecodedSegment* decoded = nullptr;
@@ -61,6 +65,7 @@ class SegmentPlayer : public ImageSource, public AudioSource {
   std::optional<IntervalIndex> next_index_;
   std::map<IntervalIndex, DecodedSegment> playing_segments_;  // By the interval in which they play.
   Result<RigImage> image_;                                    // Repeated until the next one is due.
+  std::vector<Cue> cues_;
   SegmentAudioDecoder audio_decoder_;
 };
 

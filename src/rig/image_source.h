@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "codec/cues/cue.h"
 #include "core/recording_placement.h"
 #include "core/rig_image.h"
 #include "core/time.h"
@@ -23,6 +24,8 @@ class ImageSource {
     return true;
   }
   virtual Result<RigImage> read_image(ClusterTime capture_time) = 0;
+  // Returns the cues of the last image, which may repeat.
+  virtual std::vector<Cue> take_cues() { return {}; }
   // Returns lines that tell the operator how the source was interpreted.
   virtual std::vector<std::string> get_notes() const { return {}; }
 };

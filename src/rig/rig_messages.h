@@ -21,6 +21,7 @@
 //                 image, and also shows that a rig whose camera delivers nothing is reachable
 //   RigImage      int64 capture time in microseconds, serialized image
 //   RigAudio      int64 capture time in microseconds, uint32 source_id, Opus packet
+//   RigCue        see cue_messages.h
 namespace voxcast {
 
 inline constexpr Duration max_rig_heartbeat_interval = 50ms;

@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include <fmt/format.h>
+
 #include "cluster/topology.h"
 #include "core/random.h"
+#include "rig/cue_messages.h"
 #include "rig/rig_messages.h"
 
 namespace voxcast {
@@ -61,6 +64,34 @@ void RigServer::publish_audio(const AudioPacket& packet) {
   send_to_subscribers(make_rig_audio_header(packet), packet.payload);
 }
 
+Status RigServer::publish_cue(TimePoint now, const Cue& cue) {
+  VOXCAST_RETURN_IF_ERROR(validate_cue(cue));
+  if (!timebase_.is_synchronized())
+    return make_error(ErrorCode::Unavailable, "the rig does not know the cluster time yet");
+  const ClusterTime cluster_now = timebase_.get_cluster_time(now);
+  cues_.remove_expired_cues(cluster_now - max_frame_age);
+  if (cues_.find_entry(cue.id) != nullptr) return {};
+  const Duration max_lag = std::max(cue.duration, min_cue_repetition_duration - max_frame_age);
+  if (cue.capture_time > cluster_now + max_cue_lead || cue.capture_time < cluster_now - max_lag) {
+    return make_error(
+        ErrorCode::InvalidInput,
+        fmt::format("the cue's capture time is {:+.3f} s from now; expected from {:+g} to {:+g} s",
+                    to_seconds(cue.capture_time - cluster_now), -to_seconds(max_lag),
+                    to_seconds(max_cue_lead)));
+  }
+  if (!cues_.add_cue(cue)) {
+    return make_error(
+        ErrorCode::Conflict,
+        fmt::format(
+            "the rig holds {} cues, which is the limit; repeat this one once some have ended",
+            CueSet::max_cue_count));
+  }
+  const Bytes message = make_rig_cue_message(cue);
+  for (const auto& [connection, subscriber] : subscribers_)
+    transport_.send_bytes(connection, message);
+  return {};
+}
+
 void RigServer::set_membership(TimePoint now, const Membership& membership) {
   timebase_.set_membership(now, membership);
   const NodeRecord* node = find_node(membership, options_.node_name);
@@ -112,7 +143,11 @@ void RigServer::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
   } else if (encoder_connections_.contains(connection) && !is_draining_) {
     const std::optional<RigSubscribeMessage> request = parse_rig_subscribe_message(message);
     if (!request) return;
-    if (!subscribers_.contains(connection)) next_heartbeat_time_ = now;
+    if (!subscribers_.contains(connection)) {
+      next_heartbeat_time_ = now;
+      for (const CueSet::Entry& entry : cues_.get_entries())
+        transport_.send_bytes(connection, make_rig_cue_message(entry.cue));
+    }
     subscribers_[connection] = {*request, now, request->crops};
     corrector_.adopt_correction(request->proposed_correction);
   }
@@ -166,6 +201,7 @@ ClusterTime RigServer::read_image_source(TimePoint now, ClusterTime cluster_time
     last_image_time_ = capture_time;
     auto image = options_.image_source->read_image(capture_time);
     if (!image) record_source_error(capture_time, image.error());
+    for (const Cue& cue : options_.image_source->take_cues()) std::ignore = publish_cue(now, cue);
     if (image) send_image(now, capture_time, serialize_image(correct_image(*std::move(image))));
   }
   return get_frame_time(frame_index + 1);

@@ -10,6 +10,7 @@
 #include "audio/audio_source.h"
 #include "audio/opus_codec.h"
 #include "cluster/timebase.h"
+#include "codec/cues/cue_set.h"
 #include "protocol/capture_clock.h"
 #include "protocol/node_messages.h"
 #include "rig/image_corrector.h"
@@ -58,6 +59,8 @@ class RigServer : public ConnectionHandler {
                                                       ByteSpan image);
   // packet.capture_time must be a multiple of audio_packet_duration.
   void publish_audio(const AudioPacket& packet);
+  // Sends cue to the subscribers, and to those that subscribe before it expires. It is idempotent.
+  Status publish_cue(TimePoint now, const Cue& cue);
 
   void set_membership(TimePoint now, const Membership& membership);
   // Closes every subscription, so that encoders stop waiting for this rig at once.
@@ -110,6 +113,7 @@ class RigServer : public ConnectionHandler {
   std::map<ConnectionId, CaptureClockReporter> encoder_connections_;
   std::map<ConnectionId, Subscriber> subscribers_;
   ImageCorrector corrector_;
+  CueSet cues_;
   std::optional<AudioEncoder> audio_encoder_;
   AudioDelayLine audio_delay_line_{options_.audio_delay};
   ClusterTime last_image_time_ = ClusterTime::min();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "rig/cue_messages.h"
 #include "rig/rig_messages.h"
 
 namespace voxcast {
@@ -178,6 +179,7 @@ bool RigSubscriber::handle_message(TimePoint now, ConnectionId connection, ByteS
     subscription->capture_clock.add_response(now, *response,
                                              timebase_.get_time_service().find_utc_offset(now));
   if (now >= subscription->next_clock_request_time) send_clock_request(now, *subscription);
+  if (const std::optional<Cue> cue = parse_rig_cue_message(message)) options_.handle_cue(*cue);
   if (!timebase_.is_synchronized()) return true;
   const auto type = get_message_type(message);
   if (type == MessageType::RigHeartbeat) handle_heartbeat(now, *subscription, message);

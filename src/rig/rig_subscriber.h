@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/timebase.h"
+#include "codec/cues/cue.h"
 #include "core/audio_packet.h"
 #include "protocol/capture_clock.h"
 #include "protocol/node_messages.h"
@@ -52,6 +53,8 @@ struct RigSubscriberOptions {
   std::function<void(TimePoint now, AudioPacket packet)> handle_audio;
   // Called for each image on its arrival, before its frame is known.
   std::function<void(const RigImage& image)> handle_image = [](const RigImage&) {};
+  // Several rigs may send the same cue.
+  std::function<void(const Cue& cue)> handle_cue = [](const Cue&) {};
 };
 
 // An encoder's subscriptions to the rigs and audio sources of one stage. It reconnects to silent

@@ -172,6 +172,17 @@ voxcast_result voxcast_rig_publish_audio(voxcast_rig* rig, const int16_t* sample
   });
 }
 
+voxcast_result voxcast_rig_publish_cue(voxcast_rig* rig, int64_t capture_time_us,
+                                       int64_t duration_us, const char* channel, const char* text) {
+  return run_api_call([&]() -> Status {
+    if (!channel || !text)
+      return make_error(ErrorCode::InvalidInput, "channel and text must not be null");
+    return rig->get_camera().publish_cue(
+        TimePoint(Duration(capture_time_us)),
+        {generate_run_seed(), {}, Duration(duration_us), channel, text});
+  });
+}
+
 void voxcast_rig_get_status(const voxcast_rig* rig, voxcast_rig_status* status) {
   *status = rig->get_status();
 }

@@ -13,6 +13,8 @@ using namespace voxcast;
 static_assert(sizeof(voxcast_point) == sizeof(Point) &&
               offsetof(voxcast_point, red) == offsetof(Point, color));
 static_assert(VOXCAST_NAME_CAPACITY == max_name_size + 1);
+static_assert(VOXCAST_CUE_CHANNEL_CAPACITY == max_cue_channel_size + 1);
+static_assert(VOXCAST_CUE_TEXT_CAPACITY == max_cue_text_size + 1);
 static_assert(VOXCAST_AUDIO_SAMPLE_RATE_HZ == audio_sample_rate_hz);
 static_assert(VOXCAST_AUDIO_CHANNEL_COUNT == audio_channel_count);
 static_assert(VOXCAST_STATE_TOO_FAR == static_cast<int>(ViewerState::TooFar));
@@ -88,6 +90,17 @@ int voxcast_viewer_get_frame(voxcast_viewer* viewer, int64_t display_time_us,
             .age_us = (display_time - description.local_capture_time).count(),
             .voxel_size_m = displayed->voxel_size};
   return displayed->is_new;
+}
+
+int voxcast_viewer_poll_cue(voxcast_viewer* viewer, voxcast_cue* cue) {
+  const std::optional<DisplayedCue> displayed = viewer->core->poll_cue();
+  if (!displayed) return 0;
+  *cue = {.capture_time_us = displayed->capture_time.time_since_epoch().count(),
+          .end_time_us = displayed->end_time.time_since_epoch().count(),
+          .is_replaced = displayed->is_replaced};
+  copy_text(displayed->channel.data(), cue->channel);
+  copy_text(displayed->text.data(), cue->text);
+  return 1;
 }
 
 int64_t voxcast_viewer_pull_audio(voxcast_viewer* viewer, int64_t output_time_us, float* samples,

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration expiry_interval = 1h;
 // Uploads gather for this long, so that hundreds of relays share a few transactions a second.
-constexpr Duration commit_delay = 100ms;
+constexpr Duration commit_delay = 250ms;
 // Beyond it, relays turn to other collectors.
 constexpr std::size_t max_queued_size = 32 << 20;
 

@@ -60,7 +60,8 @@ SqliteDatabase open_database(const std::filesystem::path& path) {
   }
   database.execute_script(
       "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA cache_size = -65536;"
-      "PRAGMA journal_size_limit = 67108864; PRAGMA secure_delete = FAST;");
+      "PRAGMA wal_autocheckpoint = 16384; PRAGMA journal_size_limit = 134217728;"
+      "PRAGMA secure_delete = FAST;");
   if (version == 0) database.execute_script(schema);
   return database;
 }

@@ -1,5 +1,6 @@
 #include "archive/spool/spool.h"
 #include "archive/stage_history_fixture.h"
+#include "codec/cues/cue_trailer.h"
 
 namespace voxcast::testing_services {
 namespace {
@@ -36,6 +37,15 @@ bool is_exported(const StageHistory& history, IntervalIndex index, const StageRe
     segment.stamps = {{entry->id, time}};
   history.correct_off_air_times(segment);
   return !segment.is_off_air(time);
+}
+
+TEST(StageHistoryCueTest, AnOnAirFrameLosesTheCuesOfAHoldThatItsEncoderMissed) {
+  const StageHistory history = make_history(make_record(Live, {{10s, Hold}, {20s, Live}}));
+  const std::vector<Cue> cues = {{1, ClusterTime(15s), 1h, "a"}, {2, ClusterTime(21s), 1h, "b"}};
+  const EncodedLayer layer{.frame_id = {1, ClusterTime(30s)}, .slices = {{.key_payload = {0}}}};
+  Segment segment{.key = {get_stage(), 30}, .frames = {{replace_cues(layer, cues)}}};
+  history.correct_off_air_times(segment);
+  EXPECT_TRUE(read_cues(*segment.frames[0][0]) == std::vector{cues[1]});
 }
 
 TEST_F(StageHistoryTest, AShowThatEveryNodeMissedIsSeparateAndSurvivesALossOfEtcd) {

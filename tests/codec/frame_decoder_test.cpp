@@ -1,4 +1,5 @@
 #include "codec/allocation_counter.h"
+#include "codec/cues/cue_trailer.h"
 #include "codec/round_trip.h"
 #include "codec/unit_mutation.h"
 
@@ -39,6 +40,18 @@ int check_random_mixes(int edge, int frame_count, const FrameEncoderOptions& opt
         << "frame " << frame;
   }
   return delta_count;
+}
+
+TEST(FrameDecoderTest, CuesChangeNeitherThePointsNorTheNextFramesReference) {
+  FrameEncoder encoder;
+  FrameDecoder decoder, plain_decoder;
+  for (int index = 0; index < 3; ++index) {
+    const FrameLayers layers = encode_frame(encoder, make_sheet(60), {get_frame_time(index)});
+    FrameLayers cued = layers;
+    if (index < 2) cued[0] = replace_cues(*layers[0], {{{.id = 1, .channel = "a", .text = "b"}}});
+    EXPECT_TRUE(decode_frame(decoder, make_frame_units(cued, Form::Delta)) ==
+                decode_frame(plain_decoder, make_frame_units(layers, Form::Delta)));
+  }
 }
 
 TEST(FrameDecoderTest, AnyValidMixEqualsTheKeyForms) {

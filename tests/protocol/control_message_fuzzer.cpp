@@ -43,10 +43,10 @@ void check_clock_estimator(ByteSpan input) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace voxcast;
   check_round_trips<ClockPing, ClockPong, JoinRequest, JoinResponse, SessionStatus,
-                    DirectoryRequest, RelayList, StageList, PlaybackReport, AccessDenial,
-                    StageProofRequest, StageProof, SeatReport, SeatResponse, TimebaseRequest,
-                    TimebaseResponse, SubscribeRequest, PublisherStatus, MissingRigReport,
-                    CaptureClockRequest, CaptureClockResponse, TimeServiceRequest,
+                    DirectoryRequest, RelayList, StageList, PlaybackReport, PlaybackSummary,
+                    AccessDenial, StageProofRequest, StageProof, SeatReport, SeatResponse,
+                    TimebaseRequest, TimebaseResponse, SubscribeRequest, PublisherStatus,
+                    MissingRigReport, CaptureClockRequest, CaptureClockResponse, TimeServiceRequest,
                     TimeServiceResponse>({data, size});
   check_round_trips<ReverseOffer, ReverseRequest, ForwardedRequest, ForwardedRequestBatch,
                     ForwardedResponse, OutboundNodeList, AddressedRequest, SignedPayload>(

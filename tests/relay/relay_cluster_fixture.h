@@ -1,10 +1,12 @@
 #pragma once
 
+#include "codec/cues/cue_trailer.h"
 #include "control/log/logged_handler.h"
 #include "control/log/test_stage_log.h"
 #include "encoder/encoder_node.h"
 #include "relay/relay_node.h"
 #include "relay/test_viewer.h"
+#include "viewing/viewing_record.h"
 
 namespace voxcast {
 
@@ -43,8 +45,10 @@ class RelayClusterFixture : public testing::Test {
     const TimebaseOptions timebase{.wall_clock_offset = 1000h};
     LogReplica& log = load_log(name);
     if (host.record.role == Role::Relay) {
-      relays[name] = std::make_unique<RelayNode>(
-          host, verifier, RelayOptions{name, admission, timebase, ++run_count_, &log});
+      relays[name] =
+          std::make_unique<RelayNode>(host, verifier,
+                                      RelayOptions{name, admission, timebase, ++run_count_, &log,
+                                                   nullptr, handle_viewing_snapshot});
       attach_handler(name, *relays[name]);
     } else {
       encoders[name] = std::make_unique<EncoderNode>(
@@ -166,6 +170,8 @@ class RelayClusterFixture : public testing::Test {
   TableVerifier verifier;
   Membership membership{.stages = {{.name = "main"}}};
   AdmissionOptions admission;
+  std::function<void(ViewingSnapshot)> handle_viewing_snapshot;
+  std::vector<Cue> repeated_cues;  // In every base layer, whatever the encoder knows.
   int full_layer_count = 4;
   std::size_t fine_layer_size = 100;
   std::map<NodeName, EncoderBehavior> encoder_behaviors;
@@ -222,7 +228,7 @@ class RelayClusterFixture : public testing::Test {
   }
 
   SharedLayer make_layer(FrameId frame_id, int index, int layer_count) const {
-    return std::make_shared<EncodedLayer>(
+    const SharedLayer layer = std::make_shared<EncodedLayer>(
         EncodedLayer{.frame_id = frame_id,
                      .reference_time = frame_id.capture_time - frame_interval,
                      .layer_index = static_cast<std::uint8_t>(index),
@@ -231,6 +237,7 @@ class RelayClusterFixture : public testing::Test {
                      .voxel_size = 0.064F / static_cast<float>(1 << index),
                      .slices = {{.key_payload = Bytes(index == 0 ? 100 : fine_layer_size),
                                  .point_count = 100}}});
+    return index == 0 && !repeated_cues.empty() ? replace_cues(*layer, repeated_cues) : layer;
   }
 
   std::uint64_t run_count_ = 0;

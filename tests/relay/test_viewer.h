@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/virtual_network.h"
+#include "codec/cues/cue_trailer.h"
 #include "delivery/media_receiver.h"
 #include "protocol/audio_messages.h"
 #include "protocol/version_check.h"
@@ -75,7 +76,7 @@ class TestViewer : public ConnectionHandler {
 
   void send_join(JoinRequest request) {
     request.request_id = ++request_count_;
-    receiver_.emplace(host, connection_, request.request_id, PayloadMode::Discard);
+    receiver_.emplace(host, connection_, request.request_id, payload_mode);
     response.reset();
     send_message(request);
   }
@@ -139,6 +140,8 @@ class TestViewer : public ConnectionHandler {
   }
 
   VirtualNetwork::Host& host;
+  PayloadMode payload_mode = PayloadMode::Discard;
+  std::set<std::uint64_t> cue_ids;  // Needs the payloads.
   std::optional<JoinResponse> response;
   SessionStatus status;
   RelayList relay_list;
@@ -161,6 +164,7 @@ class TestViewer : public ConnectionHandler {
       EXPECT_EQ(frame.stream_id, layer.frame_id.stream_id);
       EXPECT_EQ(layer.capture_bound.has_value(), layer.layer_index == 0);
       ++frame.layer_count;
+      for (const Cue& cue : read_cues(layer.units.front().payload)) cue_ids.insert(cue.id);
     }
   }
 

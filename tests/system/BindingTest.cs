@@ -48,6 +48,10 @@ static class BindingTest
         WaitUntil(() => viewer.GetFrame(0, out frame) && (status = viewer.GetStatus()).State == ViewerState.Playing);
         AssertTrue(status.Stage == "main" && status.Relay.StartsWith("relay-") && status.DecodedFrameCount > 0);
         AssertTrue(status.Transport == Transport.WebSocket && viewer.GetRefusalCause() == "");
+        Cue cue;
+        AssertTrue(viewer.PollCue(out cue) && cue.Channel == "lights" && cue.Text == "grün" && !cue.IsReplaced);
+        AssertTrue(cue.EndTimeUs - cue.CaptureTimeUs == 600000000 && cue.CaptureTimeUs < frame.CaptureTimeUs);
+        AssertTrue(!viewer.PollCue(out cue));
         WaitUntil(() => viewer.ListStages().Any(stage => stage.Name == "main" && stage.State == StageState.Live));
     }
 
@@ -114,6 +118,7 @@ static class BindingTest
         Console.WriteLine($"sizeof(voxcast_frame) == {Marshal.SizeOf<Frame>()}");
         Console.WriteLine($"sizeof(voxcast_head_pose) == {Marshal.SizeOf<HeadPose>()}");
         Console.WriteLine($"sizeof(voxcast_viewer_status) == {Marshal.SizeOf<ViewerStatus>()}");
+        Console.WriteLine($"sizeof(voxcast_cue) == {NativeMethods.CueSize}");
         Console.WriteLine($"sizeof(voxcast_stage) == {Marshal.SizeOf<Stage>()}");
     }
 }

@@ -159,6 +159,7 @@ def test_a_stage_with_any_name_is_added_changed_and_removed(api: ApiClient) -> N
         ("PUT", "stages/state?stage=main", '{"state": "hold", "expected_time": 1}', '"expected_time" is unknown'),
         ("PUT", "stages/state?stage=main", '{"state": "hold", "expected_change_time": "1"}', "must be an integer"),
         ("PUT", "stages/state?stage=main&stage=side", '{"state": "hold"}', "given twice"),
+        ("POST", "stages/cues?stage=main", '{"text": 1}', "must be strings"),
         ("POST", "revocations", "order-1", "invalid JSON"),
         ("POST", "revocations", '{"tickets": [4711]}', "array of strings"),
         ("POST", "revocations", '{"tickets": []}', "expected 1 to 100"),
@@ -186,3 +187,33 @@ def test_a_shop_checks_a_claim_and_revokes_the_ticket(api: ApiClient) -> None:
     result = api.get_result("POST", "/api/v1/revocations", {"tickets": [ticket, "order-2"]}, token=token)
     assert result == {"ticket_ids": ["order 1/2+3", "order-2"], "unreachable_relays": []}
     assert get_refusal_cause(api.cluster, ticket) == "ticket_revoked"
+
+
+def test_a_cue_reaches_a_viewer(api: ApiClient) -> None:
+    body = {"text": "Guten Abend", "channel": "subtitles.de", "duration_seconds": 60}
+    capture_time_us = api.get_result("POST", "/api/v1/stages/cues", body, stage="main")["capture_time_us"]
+    (cue,) = wait_until(lambda: api.cluster.watch_stage(duration_s=0.9).get("cues"))
+    assert (cue["text"], cue["channel"], cue["capture_time_us"]) == ("Guten Abend", "subtitles.de", capture_time_us)
+
+
+def test_caps_limit_the_bytes_and_raise_the_capacity(api: ApiClient) -> None:
+    def measure_mbps(ticket_id: str, **claims: float) -> float:
+        api.cluster.watch_stage("--ticket", sign_ticket(api.cluster, jti=ticket_id, **claims), duration_s=4)
+
+        def find_viewing() -> dict | None:
+            viewings = api.get_result("GET", "/api/v1/reports/ticket", id=ticket_id)["viewings"]
+            return next((viewing for viewing in viewings if viewing["end_cause"] == "left"), None)
+
+        return wait_until(find_viewing)["sent_bytes"] * 8e-6 / 4
+
+    def get_stage_status() -> dict:
+        return api.get_result("GET", "/api/v1/status")["stages"][0]
+
+    stage = wait_until(lambda: ((stage := get_stage_status())["viewer_mbps"] or 0) > 1.5 and stage)
+    assert 0 < stage["spare_full_rate_viewer_count"] <= 2 * 1000 / stage["viewer_mbps"] * 1.01
+    assert re.search(r"\d+ viewers at the [\d.]+ Mbit/s of stage main", api.cluster.run_command("status").stdout)
+    assert measure_mbps("capped", max_mbps=1) < 1.1
+    api.get_result("PATCH", "/api/v1/stages/settings", {"max_viewer_mbps": 1}, stage="main")
+    wait_until(lambda: get_stage_status()["viewer_mbps"] == 1)
+    assert measure_mbps("uncapped") < 1.1
+    api.get_result("PATCH", "/api/v1/stages/settings", {"max_viewer_mbps": 0}, stage="main")

@@ -105,7 +105,8 @@ def test_csharp_viewer_plays(prefix, library_directory, viewer_arguments):
     assert "frame 60: " in run_csharp_program(prefix, library_directory, EXAMPLES / "viewer.cs", viewer_arguments)
 
 
-def test_csharp_binding_works_and_has_the_struct_sizes_of_c(prefix, library_directory, viewer_arguments):
+def test_csharp_binding_works_and_has_the_struct_sizes_of_c(prefix, library_directory, cluster, viewer_arguments):
+    cluster.run_command("cue", "grün", "--stage", "main", "--channel", "lights", "--duration", 600)
     source = REPOSITORY / "tests/system/BindingTest.cs"
     conditions = run_csharp_program(prefix, library_directory, source, viewer_arguments).splitlines()
     (prefix / "sizes.c").write_text(f'#include <voxcast/voxcast.h>\n_Static_assert({" && ".join(conditions)}, "");')

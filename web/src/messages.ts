@@ -34,6 +34,18 @@ export interface DecodedPoints {
   pointBudget?: number;
 }
 
+/** A subtitle, a lighting command or other text that belongs to a capture time. */
+export interface Cue {
+  channel: string;
+  /** Never interpret it as markup. */
+  text: string;
+  captureTimeMs: number;
+  /** It is in effect until this capture time, unless the next cue of its channel comes first. */
+  endTimeMs: number;
+  /** It arrives with or after a later cue of its channel, as after a freeze. */
+  isReplaced: boolean;
+}
+
 export interface DecodedFrame extends DecodedPoints {
   /** The C++ ScheduledFrame, which only the display gate reads. */
   description: Uint8Array;
@@ -43,6 +55,10 @@ export interface DecodedFrame extends DecodedPoints {
   layerCount: number;
   /** The "switchStage" commands before this frame was received. */
   stageSwitchCount: number;
+  /** Increases with each seek and stage switch. */
+  playbackEpoch: number;
+  /** Those that no earlier frame of the epoch had. */
+  cues: Cue[];
 }
 
 export interface ClientStatus {

@@ -12,6 +12,7 @@ import {
 import { SoundControls } from "./ui/sound_controls";
 import { StagePicker } from "./ui/stage_picker";
 import { StatisticsPanel } from "./ui/statistics_panel";
+import { Subtitles } from "./ui/subtitles";
 import { TimelineControls } from "./ui/timeline_controls";
 import { VrButton } from "./ui/vr_button";
 import { ScreenWakeLock } from "./ui/wake_lock";
@@ -24,6 +25,8 @@ export function startViewerPage(player: Player, hasLiveShow: boolean): void {
   const stagePicker = new StagePicker(alerts, (stage) => player.switchStage(stage));
   const sound = new SoundControls((level) => player.setVolume(level));
   const wakeLock = new ScreenWakeLock();
+  const subtitles = new Subtitles((text) => renderer.setSubtitles(text));
+  const showSubtitles = (): void => subtitles.setText(player.getCue("subtitles")?.text ?? "");
   const timeline = new TimelineControls(player, hasLiveShow);
 
   const bandwidthLimit = getElement("bandwidth-limit", HTMLSelectElement);
@@ -44,6 +47,7 @@ export function startViewerPage(player: Player, hasLiveShow: boolean): void {
 
   player.addEventListener("frame", ({ frame }) => {
     statistics.addFrame(frame);
+    showSubtitles();
     window.dispatchEvent(new CustomEvent("voxcastframe", { detail: frame }));
   });
   player.addEventListener("status", ({ status }) => {
@@ -51,6 +55,7 @@ export function startViewerPage(player: Player, hasLiveShow: boolean): void {
     const notice = isPictureLost ? LOST_CONTEXT_NOTICE : describeStatus(status);
     showNotice(notice);
     showStageState(status);
+    showSubtitles();
     timeline.updateStatus(status);
     renderer.setNotice([notice.title, timeline.describeForHeadset()].filter(Boolean).join(". "));
     statistics.updateStatus(status);
@@ -59,6 +64,7 @@ export function startViewerPage(player: Player, hasLiveShow: boolean): void {
   });
   player.addEventListener("error", ({ error }) => {
     showNotice(describeError(error));
+    showSubtitles();
     wakeLock.setEnabled(false);
     void vrButton.endSession(); // A headset does not show the notice.
   });

@@ -17,7 +17,10 @@ WASM_IMPORT("startDecode") void host_start_decode(const std::uint8_t* job, std::
 WASM_IMPORT("publishFrame")
 void host_publish_frame(const void* description, std::size_t description_size,
                         double capture_time_ms, double local_capture_time_ms, int layer_count,
-                        std::uint32_t stage_switch_count);
+                        std::uint32_t stage_switch_count, std::uint32_t playback_epoch);
+WASM_IMPORT("addCue")
+void host_add_cue(const char* channel, const char* text, double capture_time_ms, double end_time_ms,
+                  bool is_replaced);
 WASM_IMPORT("publishAudio")
 void host_publish_audio(std::uint32_t source_id, double capture_time_ms,
                         const std::uint8_t* payload, std::size_t size);
@@ -183,10 +186,15 @@ void handle_decode_result(bool has_succeeded, double duration_ms) {
   writer.write_bytes({reinterpret_cast<const std::uint8_t*>(&*frame), sizeof(*frame)});
   writer.write_bytes({reinterpret_cast<const std::uint8_t*>(decoding_tiles.data()),
                       std::span(decoding_tiles).size_bytes()});
+  for (const auto& [cue, end_time, is_replaced] : client->get_decoded_cues()) {
+    host_add_cue(cue.channel.c_str(), cue.text.c_str(),
+                 to_milliseconds(cue.capture_time.time_since_epoch()),
+                 to_milliseconds(end_time.time_since_epoch()), is_replaced);
+  }
   host_publish_frame(description.data(), description.size(),
                      to_milliseconds(frame->frame_id.capture_time.time_since_epoch()),
                      to_milliseconds(frame->local_capture_time.time_since_epoch()),
-                     frame->layer_count, frame->stage_switch_count);
+                     frame->layer_count, frame->stage_switch_count, get_playback_epoch(*frame));
 }
 
 // Publishes the audio and starts the decode that are due. Returns when to call handleTimeout.

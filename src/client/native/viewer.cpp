@@ -9,6 +9,7 @@
 #include "audio/opus_codec.h"
 #include "audio/playout/audio_player.h"
 #include "client/native/atomic_snapshot.h"
+#include "client/native/cue_exchange.h"
 #include "client/native/frame_exchange.h"
 #include "client/refusal_text.h"
 #include "client/viewer_client.h"
@@ -42,6 +43,7 @@ enum class PauseRequest : std::uint8_t { None, Pause, Resume };
 struct FrameDisplay {
   ClusterTime capture_time;
   Duration age{};
+  std::uint32_t playback_epoch = 0;
 };
 
 Status validate_options(const ViewerOptions& options) {
@@ -148,10 +150,16 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
     const DisplayedFrame* frame = frames_.select_frame(now, display_time);
     if (frame != nullptr && frame->is_new) {
       const ScheduledFrame& description = frame->description;
-      last_display_.store(
-          {description.frame_id.capture_time, display_time - description.local_capture_time});
+      last_display_.store({description.frame_id.capture_time,
+                           display_time - description.local_capture_time,
+                           get_playback_epoch(description)});
     }
     return frame;
+  }
+
+  std::optional<DisplayedCue> poll_cue() override {
+    const FrameDisplay display = last_display_.load();
+    return cues_.poll_cue(display.playback_epoch, display.capture_time);
   }
 
   std::optional<ClusterTime> pull_audio(TimePoint output_time, std::span<float> output) override {
@@ -239,7 +247,9 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
       network_loop_.post([this, has_succeeded, duration](TimePoint now) {
         const auto frame = client_->handle_decode_result(now, has_succeeded, duration);
         publish_status();
-        if (frame) frames_.publish_frame(*frame);
+        if (!frame) return;
+        for (const ReceivedCue& cue : client_->get_decoded_cues()) cues_.add_cue(*frame, cue);
+        frames_.publish_frame(*frame);
       });
     });
   }
@@ -324,6 +334,7 @@ class ThreadedViewer final : public Viewer, EventLoop::Flushable {
 
   // Shared with the application's threads.
   FrameExchange frames_;
+  CueExchange cues_;
   AudioPlayer audio_{make_opus_decoder()};
   AtomicSnapshot<ViewerStatus> status_;
   AtomicSnapshot<StageRequest> stage_request_;

@@ -8,6 +8,7 @@
 #include "client/display_gate.h"
 #include "client/recorded/part_reader.h"
 #include "client/viewer_types.h"
+#include "codec/cues/cue.h"
 #include "core/points.h"
 #include "delivery/viewer_report.h"
 #include "protocol/viewer_messages.h"
@@ -19,6 +20,14 @@ struct DisplayedFrame {
   float voxel_size = 0;  // Edge of a point whose size_log2 is 0.
   bool is_new = false;   // False if the previous call returned the same frame.
   ScheduledFrame description;
+};
+
+// As ReceivedCue, with null-terminated arrays.
+struct DisplayedCue {
+  ClusterTime capture_time, end_time;
+  bool is_replaced = false;
+  std::array<char, max_cue_channel_size + 1> channel{};
+  std::array<char, max_cue_text_size + 1> text{};
 };
 
 // Its strings are null-terminated arrays, so that a copy does not allocate.
@@ -51,6 +60,8 @@ class Viewer {
   // Returns the frame to show at display_time, or null before the first. The result is valid until
   // the next call.
   virtual const DisplayedFrame* select_frame(TimePoint display_time) = 0;
+  // Returns the next cue of the frames up to the selected one.
+  virtual std::optional<DisplayedCue> poll_cue() = 0;
   // Fills output with interleaved 48 kHz stereo samples, the first of which is heard at
   // output_time. Returns its capture time, or nothing if output is silence for lack of audio.
   virtual std::optional<ClusterTime> pull_audio(TimePoint output_time, std::span<float> output) = 0;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <thread>
+#include <utility>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -21,9 +22,13 @@ namespace {
 constexpr int tick_rate_hz = 100;
 constexpr Duration tick_interval = Duration(1s) / tick_rate_hz;
 
+std::string dump_line(const nlohmann::json& json) {
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 Status print_report(const WatchOptions& options, const nlohmann::json& report) {
   if (options.prints_json) {
-    fmt::print("{}\n", report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::print("{}\n", dump_line(report));
   } else if (!report.contains("is_summary")) {
     fmt::print("{}\n", format_playback_report(report));
   } else if (report.contains("first_frame_ms")) {
@@ -58,6 +63,7 @@ class WatchSession {
       if (!first_frame_time_) first_frame_time_ = now;
       interval_meter_.add_frame(now, *frame_);
       total_meter_.add_frame(now, *frame_);
+      while (const std::optional<DisplayedCue> cue = viewer_.poll_cue()) record_cue(*cue);
     }
     // There is no audio device; pulling the samples makes the audio statistics real.
     std::array<float, audio_channel_count * audio_sample_rate_hz / tick_rate_hz> samples;
@@ -65,7 +71,9 @@ class WatchSession {
 
     const ViewerStatus status = viewer_.get_status();
     if (now >= next_report_time_) {
-      if (!print_report(options_, interval_meter_.make_report(now, status))) return false;
+      nlohmann::json report = interval_meter_.make_report(now, status);
+      move_cues(report);
+      if (!print_report(options_, report)) return false;
       interval_meter_ = interval_meter_.start_next_interval(now, status);
       next_report_time_ = tick_time + 1s;
     }
@@ -75,10 +83,11 @@ class WatchSession {
            (options_.duration_s == 0 || to_seconds(now - start_time_) < options_.duration_s);
   }
 
-  Status report_outcome() const {
+  Status report_outcome() {
     const ViewerStatus status = viewer_.get_status();
     nlohmann::json summary = total_meter_.make_report(get_monotonic_time(), status);
     summary["is_summary"] = true;
+    move_cues(summary);
     if (first_frame_time_)
       summary["first_frame_ms"] = to_milliseconds(*first_frame_time_ - start_time_);
     VOXCAST_RETURN_IF_ERROR(print_report(options_, summary));
@@ -95,6 +104,30 @@ class WatchSession {
   }
 
  private:
+  // Each line of JSON stays one second's report, so it lists the cues since the previous line.
+  void record_cue(const DisplayedCue& cue) {
+    const nlohmann::json text = cue.text.data();
+    const auto count_microseconds = [](ClusterTime time) {
+      return time.time_since_epoch().count();
+    };
+    if (!options_.prints_json) {
+      fmt::print("cue {}: {}\n", cue.channel.data(), dump_line(text));
+      std::fflush(stdout);
+      return;
+    }
+    cues_.push_back(
+        {{"channel", cue.channel.data()},
+         {"text", text},
+         {"capture_time_us", count_microseconds(cue.capture_time)},
+         {"end_time_us", count_microseconds(cue.end_time)},
+         {"is_replaced", cue.is_replaced},
+         {"frame_capture_time_us", count_microseconds(frame_->description.frame_id.capture_time)}});
+  }
+
+  void move_cues(nlohmann::json& report) {
+    if (!cues_.empty()) report["cues"] = std::exchange(cues_, {});
+  }
+
   const WatchOptions& options_;
   Viewer& viewer_;
   TimePoint start_time_;
@@ -103,6 +136,7 @@ class WatchSession {
   PlaybackMeter total_meter_{start_time_};
   const DisplayedFrame* frame_ = nullptr;
   std::optional<TimePoint> first_frame_time_;
+  nlohmann::json cues_;
 };
 
 }  // namespace

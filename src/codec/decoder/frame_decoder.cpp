@@ -7,6 +7,7 @@
 
 #include "codec/bitstream/frame_header.h"
 #include "codec/bitstream/unit_checksum.h"
+#include "codec/cues/cue_trailer.h"
 #include "codec/decoder/version_decoder.h"
 #include "codec/version1/frame_header.h"
 
@@ -86,15 +87,17 @@ class FrameDecoder::Implementation {
 
   FramePart get_part() const { return part_; }
 
-  // Checks frame, calls decode(VersionDecoder&), and makes frame the reference if that succeeds.
-  Status decode_frame(const FrameUnits& frame, auto decode) {
+  // Checks input, calls decode(VersionDecoder&, const FrameUnits&) without its cues, and makes it
+  // the reference if that succeeds.
+  Status decode_frame(const FrameUnits& input, auto decode) {
+    const FrameUnits& frame = remove_cues(input);
     const Result<StreamReference> reference = check_units(frame, reference_);
     VOXCAST_RETURN_IF_ERROR(reference);
     const int version = reference->version;
     VOXCAST_RETURN_IF_ERROR(check_tiles(frame.tiles, version));
     std::unique_ptr<VersionDecoder>& decoder = decoders_[version > 1];
     if (!decoder) decoder = version == 1 ? make_version1_decoder() : make_sliced_decoder();
-    VOXCAST_RETURN_IF_ERROR(decode(*decoder));
+    VOXCAST_RETURN_IF_ERROR(decode(*decoder, frame));
     reference_ = *reference;
     tile_references_.swap(new_tile_references_);
     return {};
@@ -106,6 +109,16 @@ class FrameDecoder::Implementation {
   }
 
  private:
+  const FrameUnits& remove_cues(const FrameUnits& frame) {
+    if (frame.units.empty()) return frame;
+    const ByteSpan payload = remove_cue_trailer(frame.units[0].payload);
+    if (payload.size() == frame.units[0].payload.size()) return frame;
+    frame_without_cues_ = frame;
+    frame_without_cues_.units[0].payload = payload;
+    frame_without_cues_.units[0].payload_size = static_cast<std::uint32_t>(payload.size());
+    return frame_without_cues_;
+  }
+
   Status check_tiles(std::span<const FrameUnits> tiles, int version) {
     new_tile_references_.clear();
     if (tiles.size() > (version > 1 ? max_tile_count : 0)) {
@@ -131,6 +144,7 @@ class FrameDecoder::Implementation {
   }
 
   FramePart part_;
+  FrameUnits frame_without_cues_;  // Keeps its capacity.
   std::array<std::unique_ptr<VersionDecoder>, 2> decoders_;
   StreamReference reference_;
   std::vector<StreamReference> tile_references_, new_tile_references_;
@@ -146,17 +160,19 @@ FrameDecoder::~FrameDecoder() = default;
 Result<std::size_t> FrameDecoder::decode(const FrameUnits& frame, std::span<Point> output,
                                          const Executor& executor) {
   std::span<Point> remaining = output.first(std::min(output.size(), max_frame_point_count));
-  VOXCAST_RETURN_IF_ERROR(implementation_->decode_frame(frame, [&](VersionDecoder& decoder) {
-    return decoder.decode(frame, remaining, executor.limit_threads(max_decode_thread_count, 1));
-  }));
+  VOXCAST_RETURN_IF_ERROR(
+      implementation_->decode_frame(frame, [&](VersionDecoder& decoder, const FrameUnits& units) {
+        return decoder.decode(units, remaining, executor.limit_threads(max_decode_thread_count, 1));
+      }));
   return static_cast<std::size_t>(remaining.data() - output.data());
 }
 
 Status FrameDecoder::decode_part(const FrameUnits& frame, DecodedPart& output) {
   output.runs.clear();
-  return implementation_->decode_frame(frame, [&](VersionDecoder& decoder) {
-    return decoder.decode_part(frame, implementation_->get_part(), output);
-  });
+  return implementation_->decode_frame(
+      frame, [&](VersionDecoder& decoder, const FrameUnits& units) {
+        return decoder.decode_part(units, implementation_->get_part(), output);
+      });
 }
 
 Status FrameDecoder::decode(const FrameUnits& frame, PointCloud& output, const Executor& executor) {

@@ -1,5 +1,7 @@
 #include "node/roles/camera_rig.h"
 
+#include <future>
+
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -90,6 +92,27 @@ Status CameraRig::publish_raw_images(TimePoint capture_time, RawCalibration cali
                      rectifier_->rectify_images({depths, count_pixels(calibration.depth)},
                                                 {colors, count_pixels(calibration.color)}),
                      has_pose);
+}
+
+Status CameraRig::publish_cue(TimePoint capture_time, Cue cue) {
+  constexpr Duration timeout = 1s;
+  constexpr Duration max_distance = 1000h;  // Prevents an overflow; the server has the real limits.
+  const ClockReading clocks = read_clocks();
+  const TimePoint local_time = std::clamp(capture_time, clocks.system_time - max_distance,
+                                          clocks.system_time + max_distance) +
+                               clocks.get_offset();
+  const auto outcome = std::make_shared<std::promise<Status>>();
+  std::future<Status> future = outcome->get_future();
+  host_.get_process().get_loop().post([this, local_time, outcome,
+                                       cue = std::move(cue)](TimePoint now) mutable {
+    cue.capture_time =
+        server_->get_timebase().find_cluster_time(now).value_or(ClusterTime()) + (local_time - now);
+    outcome->set_value(server_->publish_cue(now, cue));
+  });
+  if (future.wait_for(timeout) == std::future_status::ready) return future.get();
+  const std::scoped_lock lock(mutex_);
+  VOXCAST_RETURN_IF_ERROR(exit_status_);
+  return make_error(ErrorCode::Timeout, "the rig's thread has not taken the cue within 1 s");
 }
 
 void CameraRig::set_driver_error(std::string message) {

@@ -30,6 +30,8 @@ class CameraRig final : public CameraSink {
   Status publish_raw_images(TimePoint capture_time, RawCalibration calibration,
                             const std::uint16_t* depths, const Color* colors) override;
   void set_driver_error(std::string message) override;
+  // capture_time may be in the future, and sets cue.capture_time. It waits for the network thread.
+  Status publish_cue(TimePoint capture_time, Cue cue);
 
  private:
   struct PendingImage {

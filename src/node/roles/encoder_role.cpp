@@ -208,6 +208,7 @@ class EncoderRole {
             {"stage_rates", spool_.get_rate_meter().describe_rates(get_monotonic_time())},
             {"error", spool.write_status ? "" : "spool: " + spool.write_status.error().message},
             {"spools", spools},
+            {"stage_rates", spool_.get_rate_meter().describe_rates(get_monotonic_time())},
             {"spool_usage_ratio", spool.usage_ratio},
             {"spooled_segment_count", spool.segment_count},
             {"dropped_spool_segments_total", spool.dropped_segment_count},

@@ -8,6 +8,7 @@
 #include "control/json_types.h"
 #include "node/roles/roles.h"
 #include "node/roles/set_object_json.h"
+#include "rig/cue_messages.h"
 #include "runtime/state_file.h"
 
 namespace voxcast {
@@ -15,6 +16,18 @@ namespace {
 
 constexpr const char* correction_file_name = "correction.bin";
 constexpr const char* background_file_name = "background.bin";
+
+Result<std::string> serve_cue_request(RigServer& server, TimePoint now, const std::string& body) {
+  if (body.empty()) {
+    if (const auto time = server.get_timebase().find_cluster_time(now)) return dump_json(*time);
+    return make_error(ErrorCode::Unavailable, "the rig does not know the cluster time yet");
+  }
+  const std::optional<Cue> cue = parse_rig_cue_message(as_byte_span(body));
+  if (!cue)
+    return make_error(ErrorCode::InvalidInput, "the cue is malformed, or its time is out of range");
+  VOXCAST_RETURN_IF_ERROR(server.publish_cue(now, *cue));
+  return std::string();
+}
 
 }  // namespace
 
@@ -51,6 +64,11 @@ std::unique_ptr<RigServer> make_rig_server(RoleHost& host, RigServerOptions opti
                     [&corrector](TimePoint, const HttpRequest&, const HttpResponder& respond) {
                       respond({.body = dump_json(corrector.get_set_objects())});
                     });
+  network.add_route(
+      cue_route, {Role::Operator},
+      [&rig = *server](TimePoint now, const HttpRequest& request, const HttpResponder& respond) {
+        respond(make_http_response(serve_cue_request(rig, now, request.body)));
+      });
   return server;
 }
 

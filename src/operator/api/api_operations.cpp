@@ -10,6 +10,7 @@
 #include "config/stage_settings_json.h"
 #include "control/json_types.h"
 #include "operator/api/openapi_document.h"
+#include "operator/cue_control.h"
 #include "operator/membership_change.h"
 #include "operator/stage_control.h"
 #include "operator/ticket_control.h"
@@ -117,6 +118,32 @@ ApiResult add_revocations(OperatorClient& client, ApiRequest request) {
   co_return make_json_response({{"ticket_ids", ids}, {"unreachable_relays", *unreachable_relays}});
 }
 
+ApiResult add_cue(OperatorClient& client, Result<std::vector<NodeRecord>> nodes,
+                  ApiRequest request) {
+  const Result<Json> body = parse_request_object(
+      request.body, {"text", "channel", "duration_seconds", "delay_seconds", "capture_time_us"});
+  VOXCAST_CO_RETURN_IF_ERROR(body);
+  CueRequest cue_request{.stage = request.get_parameter("stage")};
+  const Json text = body->value("text", Json());
+  const Json channel = body->value("channel", Json(cue_request.channel));
+  const Json duration = body->value("duration_seconds", Json(cue_request.duration_s));
+  const Json delay = body->value("delay_seconds", Json(cue_request.delay_s));
+  const Json time = body->value("capture_time_us", Json());
+  if (!text.is_string() || !channel.is_string() || !duration.is_number() || !delay.is_number() ||
+      !(time.is_null() || (time.is_number_integer() && !body->contains("delay_seconds")))) {
+    co_return make_error(
+        ErrorCode::InvalidInput,
+        "text and channel must be strings, duration_seconds and delay_seconds numbers, "
+        "and capture_time_us an integer that excludes delay_seconds");
+  }
+  cue_request = {cue_request.stage, channel, text, duration, delay, {}};
+  if (!time.is_null()) cue_request.capture_time = time.get<ClusterTime>();
+  VOXCAST_CO_RETURN_IF_ERROR(nodes);
+  const Result<Cue> cue = co_await send_cue(client, *std::move(nodes), std::move(cue_request));
+  VOXCAST_CO_RETURN_IF_ERROR(cue);
+  co_return make_json_response({{"capture_time_us", cue->capture_time}});
+}
+
 Result<ReportRequest> parse_report_request(ReportKind kind, const ApiRequest& request) {
   const std::string format = request.get_parameter("format");
   if (!format.empty() && format != "json" && format != "csv") {
@@ -165,6 +192,9 @@ void add_api_operations(ApiRouter& router, OperatorClient& client, ReportReader&
       return serve_report(reports, get_nodes(), kind, std::move(request));
     };
   };
+  const auto run_cue = [&client, get_nodes](ApiRequest request) {
+    return add_cue(client, get_nodes(), std::move(request));
+  };
   const ApiOperation operations[] = {
       {"GET", "/api/v1/openapi.json", std::nullopt, get_openapi_document},
       {"GET", "/api/v1/stages", ReadStatus, bind_client(list_stages)},
@@ -175,6 +205,7 @@ void add_api_operations(ApiRouter& router, OperatorClient& client, ReportReader&
        bind_client(configure_stage),
        {"stage"}},
       {"PUT", "/api/v1/stages/state", ControlStages, bind_client(change_stage_state), {"stage"}},
+      {"POST", "/api/v1/stages/cues", SendCues, run_cue, {"stage"}},
       {"POST", "/api/v1/revocations", RevokeTickets, bind_client(add_revocations)},
       {"GET", "/api/v1/reports/shows", ReadReports, bind_report(ReportKind::Shows), {}, {"stage"}},
       {"GET",

@@ -20,10 +20,11 @@ enum class ApiScope : std::uint8_t {
   ConfigureStages,
   RevokeTickets,
   ReadReports,
+  SendCues,
 };
-inline constexpr std::array<std::string_view, 6> api_scope_names = {
-    "status:read",      "previews:read",  "stages:control",
-    "stages:configure", "tickets:revoke", "reports:read"};
+inline constexpr std::array<std::string_view, 7> api_scope_names = {
+    "status:read",    "previews:read", "stages:control", "stages:configure",
+    "tickets:revoke", "reports:read",  "cues:send"};
 
 std::string_view get_scope_name(ApiScope scope);
 

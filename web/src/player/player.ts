@@ -2,10 +2,11 @@ import * as THREE from "three";
 import { AudioOutput } from "../audio/audio_output";
 import type { CoreModule } from "../core_module";
 import { FrameQueue } from "../frame_queue";
-import type { ClientStatus, DecodedFrame, WorkerCommand, WorkerEvent } from "../messages";
+import type { ClientStatus, Cue, DecodedFrame, WorkerCommand, WorkerEvent } from "../messages";
 import { PointBudget } from "../render/point_budget";
 import { PointSplats } from "../render/point_splats";
 import type { ClientThreads } from "../worker/client_threads";
+import { CueQueue } from "./cue_queue";
 import { computeHeadPose } from "./head_pose";
 import { PlayerError } from "./player_error";
 
@@ -30,6 +31,8 @@ export interface PlayerEvents extends THREE.Object3DEventMap {
   status: { status: PlayerStatus };
   /** update() has taken a new frame. */
   frame: { frame: FrameReport };
+  /** Just before the "frame" event of the frame that it belongs to, or of the next one shown. */
+  cue: { cue: Cue };
   error: { error: PlayerError };
 }
 
@@ -53,6 +56,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
   status?: PlayerStatus;
   private readonly splats: PointSplats;
   private readonly frames: FrameQueue;
+  private readonly cues = new CueQueue();
   private audio?: AudioOutput;
   private renderer?: THREE.WebGLRenderer;
   private bandwidthLimitMbps = 0;
@@ -176,6 +180,11 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     sendLimit(limit === "auto" ? 0 : limit);
   }
 
+  /** Returns the cue of channel that is in effect for the displayed frame. */
+  getCue(channel: string): Cue | undefined {
+    return this.cues.getCue(channel);
+  }
+
   /** Returns the bounds of the displayed points, in this object's coordinates. */
   computeBounds(): THREE.Box3 {
     return this.splats.computeBounds();
@@ -199,6 +208,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
       this.dispose();
       this.dispatchEvent({ type: "error", error: event });
     } else if (event.type === "frame") {
+      this.cues.addFrame(event.frame);
       this.frames.addFrame(event.frame);
     } else {
       this.updateStatus(event.status);
@@ -209,6 +219,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
     this.splats.setPoints(frame);
     const { captureTimeMs, layerCount, pointCount } = frame;
     this.pointCount = pointCount;
+    for (const cue of this.cues.takeCues(frame)) this.dispatchEvent({ type: "cue", cue });
     this.dispatchEvent({ type: "frame", frame: { captureTimeMs, ageMs, layerCount, pointCount } });
   }
 
@@ -232,6 +243,7 @@ export class Player extends THREE.Object3D<PlayerEvents> {
   private clearMedia(): void {
     this.wasCleared ||= this.splats.visible;
     this.splats.visible = false;
+    this.cues.endCues();
     this.audio?.clearPackets();
   }
 

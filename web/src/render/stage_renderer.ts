@@ -4,6 +4,7 @@ import { NoticeSign } from "./notice_sign";
 import { OrbitView } from "./orbit_view";
 import { createStageSet } from "./stage_set";
 
+const SUBTITLE_HEIGHT_M = 0.4;
 const BACKGROUND_COLOR = 0x06040d;
 /** A headset's origin is this far in front of the center of the stage. */
 const VR_VIEWING_DISTANCE_M = 2.5;
@@ -25,6 +26,7 @@ export class StageRenderer {
   private readonly orbitView: OrbitView;
   private readonly headsetCamera = new THREE.PerspectiveCamera(90, 1, 0.1, 40);
   private readonly noticeSign = new NoticeSign();
+  private readonly subtitleSign = new NoticeSign();
 
   constructor(
     private readonly canvas: HTMLCanvasElement,
@@ -37,7 +39,8 @@ export class StageRenderer {
 
     const headsetOrigin = new THREE.Group().add(this.headsetCamera);
     headsetOrigin.position.z = VR_VIEWING_DISTANCE_M;
-    this.scene.add(createStageSet(), player, this.noticeSign, headsetOrigin);
+    this.subtitleSign.position.y = SUBTITLE_HEIGHT_M;
+    this.scene.add(createStageSet(), player, this.noticeSign, this.subtitleSign, headsetOrigin);
 
     this.updateSize();
     window.addEventListener("resize", () => this.updateSize());
@@ -58,6 +61,11 @@ export class StageRenderer {
     this.noticeSign.setText(text);
   }
 
+  /** The same for the foot of the stage. */
+  setSubtitles(text: string): void {
+    this.subtitleSign.setText(text);
+  }
+
   async attachXrSession(session: XRSession): Promise<void> {
     // If a session ends before setSession() has finished, three.js throws in its own listener and
     // keeps the headset's resolution. So what may be refused is requested first.
@@ -76,7 +84,7 @@ export class StageRenderer {
     const camera = isInHeadset ? this.headsetCamera : this.orbitView.camera;
     const hasViewChanged = this.orbitView.updateCamera();
     const hasPictureChanged = this.player.update(this.renderer, camera);
-    this.noticeSign.visible = isInHeadset;
+    this.noticeSign.visible = this.subtitleSign.visible = isInHeadset;
     if (isInHeadset || hasViewChanged || hasPictureChanged)
       this.renderer.render(this.scene, camera);
   }

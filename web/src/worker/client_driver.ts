@@ -3,6 +3,7 @@ import { CoreModule } from "../core_module";
 import type {
   AudioCommand,
   ClientStatus,
+  Cue,
   DecodedPoints,
   StageState,
   StartCommand,
@@ -24,6 +25,7 @@ export class ClientDriver implements ConnectionHandler {
   private decoders!: DecoderPool;
   /** The result of the last decode, until it is published. */
   private decodedPoints?: DecodedPoints;
+  private decodedCues: Cue[] = [];
   private lentBufferCount = 0;
   private audioPort?: MessagePort;
   private status: Partial<ClientStatus> = {};
@@ -133,6 +135,14 @@ export class ClientDriver implements ConnectionHandler {
       getQueuedSize: (id) => this.connections.findConnection(id)?.getQueuedSize() ?? 0,
       startDecode: (job, size) =>
         this.decodeFrame(this.core.viewBytes(job, size)).catch(reportError),
+      addCue: (channel, text, captureTimeMs, endTimeMs, isReplaced) =>
+        this.decodedCues.push({
+          channel: readText(channel),
+          text: readText(text),
+          captureTimeMs,
+          endTimeMs,
+          isReplaced: isReplaced === 1,
+        }),
       publishFrame: this.publishFrame.bind(this),
       publishAudio: (sourceId, captureTimeMs, pointer, size) => {
         const payload = this.core.viewBytes(pointer, size).slice();
@@ -200,6 +210,7 @@ export class ClientDriver implements ConnectionHandler {
     localCaptureTimeMs: number,
     layerCount: number,
     stageSwitchCount: number,
+    playbackEpoch: number,
   ): void {
     const points = this.decodedPoints as DecodedPoints;
     this.decodedPoints = undefined;
@@ -212,7 +223,10 @@ export class ClientDriver implements ConnectionHandler {
       localCaptureTimeMs,
       layerCount,
       stageSwitchCount,
+      playbackEpoch,
+      cues: this.decodedCues,
     };
+    this.decodedCues = [];
     this.postEvent({ type: "frame", frame }, [points.buffer]);
     if (this.status.state !== "playing") queueMicrotask(() => this.publishStatus());
   }

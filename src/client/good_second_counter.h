@@ -10,7 +10,7 @@
 namespace voxcast {
 
 // Counts a viewer's good seconds and freezes, for the record of its viewing.
-class PlaybackMeter {
+class GoodSecondCounter {
  public:
   struct Frame {
     TimePoint playout_time;

@@ -1,4 +1,4 @@
-#include "client/playback_meter.h"
+#include "client/good_second_counter.h"
 
 #include <algorithm>
 #include <utility>
@@ -20,19 +20,19 @@ std::uint64_t count_milliseconds(Duration duration) {
 
 }  // namespace
 
-void PlaybackMeter::set_frames_expected(TimePoint now, bool is_expected) {
+void GoodSecondCounter::set_frames_expected(TimePoint now, bool is_expected) {
   count_seconds(now);
   if (is_expected && !expected_time_) expected_time_ = now;
   if (!is_expected && expected_time_) stop_counting();
 }
 
-void PlaybackMeter::stop_counting() {
+void GoodSecondCounter::stop_counting() {
   expected_time_.reset();
   second_start_time_.reset();
   summary_connection_.reset();
 }
 
-void PlaybackMeter::add_frame(TimePoint now, const Frame& frame) {
+void GoodSecondCounter::add_frame(TimePoint now, const Frame& frame) {
   count_seconds(now);
   if (!expected_time_) return;
   if (second_start_time_) {
@@ -50,21 +50,21 @@ void PlaybackMeter::add_frame(TimePoint now, const Frame& frame) {
   unsent_totals_.age_sum_ms += count_milliseconds(frame.age);
 }
 
-PlaybackSummary PlaybackMeter::take_summary(ConnectionId connection) {
+PlaybackSummary GoodSecondCounter::take_summary(ConnectionId connection) {
   if (std::exchange(summary_connection_, connection) != connection)
     sent_summary_ = {.epoch = sent_summary_.epoch + 1, .totals = {}};
   sent_summary_.totals.add_totals(std::exchange(unsent_totals_, {}));
   return sent_summary_;
 }
 
-void PlaybackMeter::start_counting(TimePoint time) {
+void GoodSecondCounter::start_counting(TimePoint time) {
   second_start_time_ = playout_time_ = time;
   freeze_end_time_.reset();
   second_frame_count_ = 0;
   has_second_frozen_ = false;
 }
 
-void PlaybackMeter::count_seconds(TimePoint now) {
+void GoodSecondCounter::count_seconds(TimePoint now) {
   const TimePoint previous_time = std::exchange(update_time_, now);
   if (!expected_time_) return;
   if (now - previous_time > min_suspension_duration) return stop_counting();
@@ -83,7 +83,7 @@ void PlaybackMeter::count_seconds(TimePoint now) {
   }
 }
 
-void PlaybackMeter::count_freeze(TimePoint time) {
+void GoodSecondCounter::count_freeze(TimePoint time) {
   const Duration duration = time - playout_time_;
   if (duration <= std::max(min_freeze_duration, min_freeze_frame_count * frame_interval_)) return;
   if (!freeze_end_time_) ++unsent_totals_.freeze_count;
