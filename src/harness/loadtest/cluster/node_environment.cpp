@@ -1,5 +1,7 @@
 #include "harness/loadtest/cluster/node_environment.h"
 
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +13,14 @@
 #include "runtime/clock.h"
 #include "runtime/directory.h"
 #include "runtime/file.h"
+
+// The nodes run this program, so this definition precedes that of the preloaded libfaketime 0.9.10.
+// That one shifts absolute times even on the monotonic clock. Asio sets an expired timer to the
+// absolute time of 1 ns, which would fail with EINVAL, and the event loop would miss its timeout.
+extern "C" int timerfd_settime(int descriptor, int flags, const itimerspec* new_value,
+                               itimerspec* old_value) noexcept {
+  return static_cast<int>(::syscall(SYS_timerfd_settime, descriptor, flags, new_value, old_value));
+}
 
 namespace voxcast {
 namespace {
