@@ -26,6 +26,14 @@ constexpr double light_load = 0.7;
 constexpr Duration full_load_cost = 50ms;
 // Viewers leave a slow relay for one with a load of up to 0.89, and would return only from 1.09.
 constexpr Duration slow_relay_cost = 25ms;
+// A base layer from a near relay is better than frames that the detour makes too old. Beyond the
+// arrival of its base layer, a frame needs this long for the relay's queue, the link and decoding.
+// The primary needs half of it, which keeps a viewer from alternating.
+constexpr Duration min_detour_slack = 80ms;
+// Exceeds the error of a region's round trip.
+constexpr Duration min_detour = 20ms;
+// Exceeds the penalty of any load at which a relay still sends half of the frames.
+constexpr Duration late_detour_cost = 5s;
 
 }  // namespace
 
@@ -261,12 +269,32 @@ bool SessionRanker::has_newer_frames(const RelaySession& session,
          primary.get_newest_capture_time() + monitor_.get_frame_interval() * 3 / 2;
 }
 
+// Returns by how much a frame may be delayed that has frame_age at the session's relay.
+Duration SessionRanker::compute_slack(const RelaySession& session, Duration frame_age) const {
+  return get_max_ready_age(clock_.get_relay_error(session.get_id())) - frame_age -
+         get_path_round_trip_time(session) + clock_.get_excluded_request_delay(session.get_id());
+}
+
 bool SessionRanker::reports_timely_media(const RelaySession& session) const {
   const SessionStatus& status = session.get_status();
   return has_media(status) && status.newest_capture_time &&
-         status.frame_age + get_path_round_trip_time(session) -
-                 clock_.get_excluded_request_delay(session.get_id()) <=
-             get_max_ready_age(clock_.get_relay_error(session.get_id()));
+         compute_slack(session, status.frame_age) >= 0us;
+}
+
+bool SessionRanker::is_late_detour(const RelaySession& session) const {
+  if (!session.has_status()) return false;
+  const auto get_slack = [this](const RelaySession& source) {
+    const SessionStatus& status = source.get_status();
+    return compute_slack(source,
+                         status.delivery_age > 0us ? status.delivery_age : status.frame_age);
+  };
+  const Duration slack = get_slack(session);
+  const bool is_primary = session.get_state() == SessionState::Primary;
+  if (slack >= min_detour_slack / (is_primary ? 2 : 1)) return false;
+  return pool_.count_sessions([&](const RelaySession& other) {
+    return other.has_status() && get_slack(other) > slack + min_detour &&
+           get_path_round_trip_time(other) + min_detour < get_path_round_trip_time(session);
+  }) > 0;
 }
 
 Duration SessionRanker::compute_cost(const RelaySession& session) const {
@@ -275,7 +303,8 @@ Duration SessionRanker::compute_cost(const RelaySession& session) const {
       std::max(is_primary ? departure_load_ : session.get_status().load.get_ratio(), light_load);
   return get_path_round_trip_time(session) +
          from_seconds(load * load * to_seconds(full_load_cost)) +
-         (session.is_slow ? slow_relay_cost : 0us) -
+         (session.is_slow ? slow_relay_cost : 0us) +
+         (is_late_detour(session) ? late_detour_cost : 0us) -
          (session.get_receiver() ? cost_hysteresis : 0us);
 }
 

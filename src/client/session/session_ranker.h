@@ -57,7 +57,10 @@ class SessionRanker {
                                const RelaySession* primary) const;
   bool can_end_stall(const RelaySession& session, const RelaySession& primary) const;
   bool has_newer_frames(const RelaySession& session, const RelaySession& primary) const;
+  Duration compute_slack(const RelaySession& session, Duration frame_age) const;
   bool reports_timely_media(const RelaySession& session) const;
+  // True if a nearer relay is known, and the frames of this one would often be too old.
+  bool is_late_detour(const RelaySession& session) const;
   Duration compute_cost(const RelaySession& session) const;
   Duration get_path_round_trip_time(const RelaySession& session) const;
 

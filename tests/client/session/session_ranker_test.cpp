@@ -9,7 +9,8 @@ constexpr int viewer_count = 20;
 
 // relay-0 is the primary, relay-1 is near and relay-2 is far. Returns each relay's viewers after
 // duration, for loads that do not change as viewers move.
-std::array<int, 3> count_viewers(const std::array<std::uint16_t, 3>& percents, Duration duration) {
+std::array<int, 3> count_viewers(const std::array<std::uint16_t, 3>& percents, Duration duration,
+                                 Duration delivery_age = 0ms) {
   std::array<int, 3> counts{};
   for (int seed = 0; seed < viewer_count; ++seed) {
     FakeCluster cluster(2, 1, seed);
@@ -18,6 +19,7 @@ std::array<int, 3> count_viewers(const std::array<std::uint16_t, 3>& percents, D
     for (const int index : {2, 1, 0}) {
       cluster.run_for(100ms);
       cluster.relays[index].status.load = {percents[index]};
+      cluster.relays[index].status.delivery_age = delivery_age;
       cluster.broadcast_status(cluster.relays[index]);
     }
     EXPECT_LE(cluster.measure_freeze(duration), 100ms);
@@ -37,6 +39,23 @@ TEST(LoadRankingTest, ViewersLeaveASaturatedRelayForAnotherRegionButNotAllAtOnce
   const std::array<int, 3> counts = count_viewers({900, 950, 400}, 4s);
   EXPECT_EQ(counts[1], 0);
   EXPECT_GE(counts[2], viewer_count * 3 / 4);
+}
+
+TEST(LoadRankingTest, NoLoadMovesAViewerToARegionWhoseFramesWouldOftenBeTooOld) {
+  EXPECT_GE(count_viewers({500, 500, 50}, 4s, 100ms)[2], viewer_count * 3 / 4);
+  EXPECT_EQ(count_viewers({500, 500, 50}, 4s, 200ms)[2], 0);
+}
+
+TEST(LoadRankingTest, ViewerReturnsToABaseOnlyRelayOnceTheOtherRegionsFramesAreLate) {
+  FakeCluster cluster(1, 1);
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  cluster.relays[0].status.load = {500};
+  cluster.run_for(6s);
+  ASSERT_EQ(cluster.client->get_relay_name(), "relay-1");
+  for (FakeRelay& relay : cluster.relays) relay.status.delivery_age = 240ms;
+  cluster.run_for(1500ms);
+  EXPECT_EQ(cluster.client->get_relay_name(), "relay-0");
 }
 
 TEST(LoadRankingTest, NoViewerMovesAtALightOrNearlyEqualLoad) {
