@@ -34,10 +34,8 @@ def test_admitted_viewers_survive_the_loss_of_loaded_relays(name: str, tmp_path:
     metrics = run_scenario(name, tmp_path)
     # How many are admitted depends on the machine's speed.
     assert metrics["admitted_fraction"] > 0.1
-    has_recovered = keeps_base_layers(metrics) and metrics["recovery_max_ms"] <= 2000
-    if name == "last_loaded_relay" and not has_recovered:
-        pytest.xfail(f"CPU-2: one core did not take over all viewers in time: recovery_max_ms {metrics['recovery_max_ms']}")
-    assert has_recovered, metrics
+    assert keeps_base_layers(metrics), metrics
+    assert metrics["recovery_max_ms"] <= 2000, metrics
 
 
 @pytest.mark.cores(10)

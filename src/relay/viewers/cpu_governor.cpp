@@ -22,6 +22,9 @@ constexpr double offer_gain = 0.007;
 // backlog_threshold, one more is shed for each lag_per_layer while the lag lasts.
 constexpr Duration backlog_threshold = 25ms;
 constexpr Duration lag_per_layer = 8ms;
+// A thread that exceeds its capacity sheds 1, 2, 4, 7 and 11 layers in steps of this much
+// work. It skips detail and handshakes to stay current, so its lag does not show the excess.
+constexpr Duration overload_step_cpu_time = 60ms;
 // On a host that stalls it for a tenth of the time, a thread may be busy for a tenth of this.
 constexpr Duration stall_tolerance = 2s;
 // A busy thread catches up slowly with a run of stalls, and frames without detail would be worse.
@@ -54,14 +57,6 @@ constexpr double min_capacity = 100;
 constexpr Duration max_hello_interval = 150ms;
 constexpr double hello_interval_factor = 0.62;
 
-// This many urgent hellos show that another relay has failed. Shedding by lag would leave the
-// thread saturated for seconds, and delay the handshakes of viewers that have no picture.
-constexpr int min_failover_hello_count = 5;
-constexpr Duration failover_duration = 2s;
-// With this many hellos in a sample, a backlog overflows the socket. Their senders then repeat
-// them without backoff, which keeps the thread saturated unless it sheds all detail.
-constexpr int min_storm_hello_count = 20;
-
 }  // namespace
 
 void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
@@ -85,8 +80,7 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
   const double utilization = recent_usage_.get_utilization();
 
   if (busy_fraction < overload_utilization) {
-    idle_sample_ = *previous_;
-    longest_stall_ = frame_lag_ = answered_lag_ = 0us;
+    start_busy_period();
     mean_stall_fraction_ = std::lerp(mean_stall_fraction_, busy_fraction - usage.work, stall_gain);
     const bool lacks_room =
         shed_layer_count_ == state.layer_count - 1 && utilization > max_base_only_utilization;
@@ -98,21 +92,20 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
     longest_stall_ = std::max(longest_stall_, duration);
   }
   const Duration lag = measure_lag(now, state);
-  shed_layers(now, lag, state.layer_count);
-
   const Duration backlog = lag - backlog_threshold -
                            std::chrono::floor<Duration>(catch_up_tolerance * mean_usage_.work *
                                                         std::max(1 - offered_fraction_, 0.0));
-  const bool is_failover =
-      now < failover_end_time_ && urgent_hello_count_ >= min_failover_hello_count;
-  const bool is_storm = std::exchange(hello_count_, 0) >= min_storm_hello_count;
-  if (busy_fraction >= overload_utilization && usage.work > full_utilization &&
-      (is_failover || (is_storm && backlog >= lag_per_layer))) {
-    shed_layer_count_ = std::max(state.layer_count - 1, 0);
-    next_increase_time_ = now + increase_interval_;
+  const auto backlog_layer_count = static_cast<int>(std::max(backlog, 0us) / lag_per_layer);
+  auto lasting_layer_count = static_cast<int>(lag / min_sample_duration);
+  const int step_count = count_overload_steps(state);
+  if (step_count > 0) {
+    lasting_layer_count =
+        std::max({lasting_layer_count, backlog_layer_count, 1 + step_count * (step_count - 1) / 2});
   }
+  shed_layers(now, lasting_layer_count, state.layer_count);
+
   const int removed_count =
-      shed_layer_count_ + static_cast<int>(std::max(backlog, 0us) / lag_per_layer);
+      shed_layer_count_ + std::max(backlog_layer_count - answered_layer_count_, 0);
   const bool has_full_detail = removed_count == 0 || state.layer_count == 0;
   level_ = has_full_detail ? max_layer_count : state.layer_count - removed_count;
   // A sender's level follows its rate limit for longer than a backlog lasts.
@@ -142,6 +135,12 @@ Duration CpuGovernor::measure_lag(TimePoint now, const ThreadState& state) {
   const Duration elapsed = now - idle_sample_.time;
   const Duration progress = state.newest_capture_time - idle_sample_.state.newest_capture_time;
   const Duration current_lag = std::max(std::min(elapsed - progress, elapsed), state.send_delay);
+  // A stall that the thread has made up for must not excuse the lag that follows.
+  if (current_lag < min_sample_duration && frame_lag_ < min_sample_duration &&
+      longest_stall_ > max_sample_weight * min_sample_duration) {
+    start_busy_period();
+    return 0us;
+  }
   // Right after a stall, the thread has had no chance to catch up.
   const Duration frame_lag = std::min(std::exchange(frame_lag_, current_lag), current_lag);
   // Under a quota, frames show the lag too late. An earlier sign is that a thread has lost its
@@ -153,11 +152,31 @@ Duration CpuGovernor::measure_lag(TimePoint now, const ThreadState& state) {
   return std::max(frame_lag, lost_idle_time) - longest_stall_;
 }
 
-void CpuGovernor::shed_layers(TimePoint now, Duration lag, int layer_count) {
-  const auto count = static_cast<int>((lag - answered_lag_) / min_sample_duration);
+void CpuGovernor::start_busy_period() {
+  idle_sample_ = *previous_;
+  longest_stall_ = frame_lag_ = 0us;
+  answered_layer_count_ = 0;
+}
+
+// A thread that catches up after a stall has no idle time either, but its frames need less CPU time
+// than the host offers.
+int CpuGovernor::count_overload_steps(const ThreadState& state) const {
+  const Duration cpu_time = state.cpu_time - idle_sample_.state.cpu_time;
+  const Duration progress =
+      state.newest_capture_time - idle_sample_.state.newest_capture_time - state.send_delay;
+  if (cpu_time < overload_utilization * offered_fraction_ * progress) return 0;
+  // A host may report a stall as CPU time.
+  const Duration stall = std::max(longest_stall_ - 2 * min_sample_duration, 0us);
+  return static_cast<int>(
+      std::clamp<Duration::rep>((cpu_time - stall) / overload_step_cpu_time, 0, max_layer_count));
+}
+
+// total_count includes the layers that have been shed since idle_sample_.
+void CpuGovernor::shed_layers(TimePoint now, int total_count, int layer_count) {
+  const int count = total_count - answered_layer_count_;
   if (count <= 0 || layer_count == 0) return;
-  answered_lag_ += count * min_sample_duration;
-  shed_layer_count_ = std::min(shed_layer_count_ + count, layer_count - 1);
+  const int new_count = std::min(shed_layer_count_ + count, layer_count - 1);
+  answered_layer_count_ += std::max(new_count - std::exchange(shed_layer_count_, new_count), 0);
   increase_interval_ = std::min(3 * increase_interval_, max_increase_interval);
   next_increase_time_ = now + increase_interval_;
 }
@@ -187,14 +206,7 @@ std::size_t CpuGovernor::count_spare_streams(std::size_t stream_count) const {
       std::max(std::max(capacity, min_capacity) - static_cast<double>(stream_count), 0.0));
 }
 
-void CpuGovernor::record_urgent_hello(TimePoint now) {
-  urgent_hello_count_ =
-      now < failover_end_time_ ? std::min(urgent_hello_count_ + 1, min_failover_hello_count) : 1;
-  failover_end_time_ = now + failover_duration;
-}
-
 bool CpuGovernor::admit_hello(TimePoint now) {
-  ++hello_count_;
   if (!hello_interval_ || now - *hello_interval_ < last_hello_time_) return false;
   last_hello_time_ = now;
   return true;

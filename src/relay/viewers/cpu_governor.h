@@ -25,8 +25,8 @@ struct ThreadState {
 //     the load and the number of streams, and permits the return of layers.
 //   - Lag: how far the thread is behind its frames, apart from its longest stall. This sheds
 //     layers and refuses handshakes. A CPU quota shows as lag, too.
-// While it takes over another relay's viewers, one saturated sample sheds all detail. So does a
-// backlog in a join storm.
+// Layers that are shed for a stall's backlog return with the thread's idle time. If the thread
+// exceeds its capacity instead, as in a failover or a join storm, they return one by one.
 class CpuGovernor {
  public:
   // A frame interval: a relay works in one burst for each frame.
@@ -59,8 +59,6 @@ class CpuGovernor {
   // For a handshake that is not urgent. Under a CPU quota, even idle time is not free, and one
   // handshake costs as much as a base layer for dozens of viewers.
   bool admit_hello(TimePoint now);
-  // For the handshake of an admitted viewer that lacks frames.
-  void record_urgent_hello(TimePoint now);
 
  private:
   struct Sample {
@@ -78,7 +76,9 @@ class CpuGovernor {
   };
 
   Duration measure_lag(TimePoint now, const ThreadState& state);
-  void shed_layers(TimePoint now, Duration lag, int layer_count);
+  void start_busy_period();
+  int count_overload_steps(const ThreadState& state) const;
+  void shed_layers(TimePoint now, int total_count, int layer_count);
   void restore_layer(TimePoint now);
 
   std::optional<Sample> previous_;
@@ -89,7 +89,7 @@ class CpuGovernor {
   Sample idle_sample_;              // The last such sample.
   Duration longest_stall_{};        // Since idle_sample_.
   Duration frame_lag_{};            // Of the last sample.
-  Duration answered_lag_{};         // Layers have been shed for this much lag since idle_sample_.
+  int answered_layer_count_ = 0;    // Added to shed_layer_count_ since idle_sample_.
 
   int shed_layer_count_ = 0;  // The estimate of the layers that the CPU does not sustain.
   Duration increase_interval_ = min_sample_duration;
@@ -100,10 +100,6 @@ class CpuGovernor {
 
   std::optional<Duration> hello_interval_ = 0us;  // None while all are refused.
   TimePoint last_hello_time_ = TimePoint::min();
-  int hello_count_ = 0;  // Since the last sample.
-
-  int urgent_hello_count_ = 0;  // Without a pause of failover_duration.
-  TimePoint failover_end_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

@@ -29,11 +29,7 @@ HandshakePass HandshakePolicy::issue_pass(const ResumeGrant& grant) const {
 std::optional<HandshakePriority> HandshakePolicy::classify_handshake(TimePoint now, ByteSpan proof,
                                                                      std::uint64_t client_hash) {
   const HandshakePriority priority = verify_proof(now, proof, client_hash);
-  if (priority == HandshakePriority::Urgent) {
-    cpu_.record_urgent_hello(now);
-  } else if (!cpu_.admit_hello(now)) {
-    return std::nullopt;
-  }
+  if (priority != HandshakePriority::Urgent && !cpu_.admit_hello(now)) return std::nullopt;
   return priority;
 }
 

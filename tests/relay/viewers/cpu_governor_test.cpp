@@ -24,6 +24,9 @@ class CpuGovernorTest : public testing::Test {
   void run_for(Duration duration, double full_detail_load) {
     for (const TimePoint end_time = now + duration; now < end_time;) {
       if (now >= next_frame_time) {
+        max_backlog =
+            std::max(max_backlog, remaining_work + std::ssize(unread_frames) *
+                                                       compute_frame_work(full_detail_load));
         unread_frames.emplace_back(next_frame_time.time_since_epoch());
         next_frame_time += frame_interval;
       }
@@ -39,13 +42,16 @@ class CpuGovernorTest : public testing::Test {
     }
   }
 
+  Duration compute_frame_work(double full_detail_load) const {
+    return from_seconds(to_seconds(frame_interval) * full_detail_load *
+                        get_cost_fraction(std::min(governor.get_layer_limit(), layer_count)));
+  }
+
   Duration run_step(double full_detail_load) {
     if (remaining_work == 0us && !unread_frames.empty()) {
       state.newest_capture_time = unread_frames.front();
       unread_frames.pop_front();
-      const int shed_count = layer_count - std::min(governor.get_layer_limit(), layer_count);
-      remaining_work =
-          from_seconds(to_seconds(frame_interval) * full_detail_load / std::pow(1.3, shed_count));
+      remaining_work = compute_frame_work(full_detail_load);
     }
     const Duration work = std::min<Duration>(remaining_work, 1ms);
     remaining_work -= work;
@@ -92,7 +98,11 @@ class CpuGovernorTest : public testing::Test {
   std::deque<ClusterTime> unread_frames;
   std::function<bool()> is_stalled = [] { return false; };
   Duration quota_per_step = 1ms, quota_balance{};
+  std::function<double(int)> get_cost_fraction = [](int layer_limit) {
+    return std::pow(1.3, layer_limit - layer_count);
+  };
   Duration remaining_work{}, max_lag{};
+  Duration max_backlog{};  // The work that is left when a frame arrives.
   int min_layer_limit = max_layer_count;
   std::size_t stream_count = 0, arrival_count = 100;
 };
@@ -142,9 +152,10 @@ TEST_F(CpuGovernorTest, RecoversFromAnOverloadWhileSingleFramesAreBusy) {
 
 TEST_F(CpuGovernorTest, RestoresDetailSoonAfterAnIsolatedOverload) {
   run_for(1s, 0.4);
-  while (governor.get_rate_fraction() == 1) run_for(1ms, 2);
+  run_for(next_frame_time - now, 0.4);
+  run_for(2 * frame_interval + 1ms, 1);
   EXPECT_NEAR(governor.get_rate_fraction(), 0.78, 0.01);
-  EXPECT_LT(governor.get_layer_limit(), layer_count);
+  EXPECT_EQ(governor.get_layer_limit(), layer_count - 1);
   run_for(4 * frame_interval, 0.4);
   EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
   EXPECT_EQ(governor.get_rate_fraction(), 1);
@@ -153,11 +164,10 @@ TEST_F(CpuGovernorTest, RestoresDetailSoonAfterAnIsolatedOverload) {
 TEST_F(CpuGovernorTest, KeepsMostLayersAndForwardsAllInASmallOverload) {
   run_for(1s, 1.1);
   min_layer_limit = max_layer_count;
-  max_lag = {};
   run_for(10s, 1.1);
   EXPECT_LT(min_layer_limit, layer_count);
   EXPECT_GE(min_layer_limit, layer_count - 2);
-  EXPECT_LE(max_lag, 2 * frame_interval);
+  EXPECT_LT(max_backlog, frame_interval);
   EXPECT_EQ(governor.get_forwarded_layer_limit(), max_layer_count);
 }
 
@@ -165,9 +175,12 @@ TEST_F(CpuGovernorTest, DrainsTheBacklogOfALargeOverloadAndRecovers) {
   run_for(100ms, 0.5);
   run_for(660ms, 3);
   EXPECT_LT(max_lag, 200ms);
-  max_lag = {};
+  EXPECT_LT(max_backlog, 200ms);
+  max_backlog = {};
+  run_for(frame_interval, 3);
+  EXPECT_EQ(max_backlog, 0us);
   run_for(10s, 3);
-  EXPECT_LE(max_lag, 2 * frame_interval);
+  EXPECT_LT(max_backlog, frame_interval);
   EXPECT_LT(governor.get_load(), RelayLoad::base_only_ratio - 1);
   EXPECT_EQ(governor.get_forwarded_layer_limit(), max_layer_count);
   run_for(3300ms, 0.5);
@@ -258,35 +271,39 @@ TEST_F(CpuGovernorTest, ThreadThatIsBusyWithOtherWorkStillTakesAFewViewers) {
   EXPECT_GT(governor.count_spare_streams(20), 0U);
 }
 
-TEST(CpuGovernorFailoverTest, OnlyASaturatedSampleSoonAfterSeveralUrgentHellosShedsAllDetail) {
-  const auto get_layer_limit = [](int hello_count, Duration hello_age, Duration cpu_time) {
-    const TimePoint start_time(10s);
-    CpuGovernor governor;
-    for (int index = 0; index < hello_count; ++index)
-      governor.record_urgent_hello(start_time - hello_age);
-    governor.add_sample(start_time, {.layer_count = 12});
-    governor.add_sample(start_time + 40ms,
-                        {.busy_time = 40ms, .cpu_time = cpu_time, .layer_count = 12});
-    return governor.get_layer_limit();
-  };
-  EXPECT_EQ(get_layer_limit(5, 0s, 40ms), 1);
-  EXPECT_EQ(get_layer_limit(4, 0s, 40ms), max_layer_count);
-  EXPECT_EQ(get_layer_limit(5, 3s, 40ms), max_layer_count);
-  EXPECT_EQ(get_layer_limit(5, 0s, 10ms), max_layer_count);  // A stall.
+// Most of a stream's cost is paid for any detail at all, so only the last layer ends the backlog.
+TEST_F(CpuGovernorTest, FailoverShedsAllDetailQuicklyAndDoesNotReturnItWithTheFirstIdleTime) {
+  run_for(2s, 0.4);
+  get_cost_fraction = [](int layer_limit) { return layer_limit > 1 ? 1 : 0.45; };
+  run_for(400ms, 1.6);
+  EXPECT_EQ(governor.get_layer_limit(), 1);
+  run_for(400ms, 1.6);
+  max_backlog = {};
+  run_for(2s, 1.6);
+  EXPECT_EQ(governor.get_layer_limit(), 1);
+  EXPECT_LT(max_backlog, frame_interval);
 }
 
-TEST(CpuGovernorFailoverTest, ABacklogShedsAllDetailOnlyInAJoinStorm) {
-  const auto get_layer_limit = [](int hello_count) {
-    CpuGovernor governor;
-    for (Duration time = 0ms; time <= 120ms; time += 40ms) {
-      for (int index = 0; index < hello_count; ++index) governor.admit_hello(TimePoint(time));
-      governor.add_sample(TimePoint(time),
-                          {.busy_time = time, .cpu_time = time, .layer_count = 12});
-    }
-    return governor.get_layer_limit();
+// As a relay does, this thread reads every frame at once, and omits the work that does not fit.
+TEST_F(CpuGovernorTest, StallDoesNotExcuseTheOverloadThatFollowsIt) {
+  run_for(2s, 0.5);
+  const auto add_busy_sample = [&](Duration duration, Duration cpu_time) {
+    state.busy_time += duration;
+    state.cpu_time += cpu_time;
+    state.newest_capture_time += duration;
+    governor.add_sample(now += duration, state);
   };
-  EXPECT_EQ(get_layer_limit(20), 1);
-  EXPECT_GT(get_layer_limit(19), 1);
+  add_busy_sample(500ms, 10ms);
+  for (int index = 0; index < 12; ++index) add_busy_sample(frame_interval, frame_interval);
+  EXPECT_EQ(governor.get_layer_limit(), 1);
+}
+
+TEST_F(CpuGovernorTest, HellosShedNothingFromAThreadWithIdleTime) {
+  for (int index = 0; index < 2000; ++index) {
+    governor.admit_hello(now);
+    run_for(1ms, 0.8);
+  }
+  EXPECT_EQ(min_layer_limit, max_layer_count);
 }
 
 }  // namespace
