@@ -93,7 +93,7 @@ const ShardStage* find_requested_stage(ClusterTime cluster_now,
 
 JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& configuration,
                                      const JoinRequest& request, ViewerAccess& access,
-                                     bool has_spare_cpu) {
+                                     CpuRoom cpu_room) {
   // A draining relay still serves its own sessions, which may be returning to standby.
   if (!configuration.clock ||
       (configuration.is_draining && !(request.is_standby && access.reservation_id != 0))) {
@@ -125,7 +125,10 @@ JoinDecision JoinPolicy::decide_join(TimePoint now, const ShardConfiguration& co
     return {JoinResult::TooFar, stage->id};
   }
 
-  if (!has_spare_cpu && !access.was_admitted && !request.is_standby) return {JoinResult::Full};
+  if (!access.was_admitted && !request.is_standby) {
+    if (cpu_room == CpuRoom::None) return {JoinResult::Full};
+    if (cpu_room == CpuRoom::Scarce && request.allows_redirect) return {JoinResult::Redirected};
+  }
 
   std::erase_if(access.stage_end_times,
                 [&](const auto& entry) { return entry.second < now - max_switch_duration; });

@@ -7,6 +7,13 @@
 
 namespace voxcast {
 
+// What a thread's CPU permits for a new viewer.
+enum class CpuRoom : std::uint8_t {
+  Ample,
+  Scarce,  // Another relay probably has more, so the viewer is redirected if it allows that.
+  None,
+};
+
 // What one connection has proved and holds.
 struct ViewerAccess {
   std::optional<ResumeGrant> grant;  // From a valid ticket or resume token.
@@ -33,11 +40,10 @@ class JoinPolicy {
   JoinPolicy(const AccessVerifier& verifier, AdmissionBudget& budget, Random random)
       : verifier_(verifier), budget_(budget), random_(random) {}
 
-  // Without has_spare_cpu, new viewers are refused. A refusal leaves access.reservation_id as it
-  // was.
+  // A refusal leaves access.reservation_id as it was.
   JoinDecision decide_join(TimePoint now, const ShardConfiguration& configuration,
                            const JoinRequest& request, ViewerAccess& access,
-                           bool has_spare_cpu = true);
+                           CpuRoom cpu_room = CpuRoom::Ample);
   // Returns why the holder of grant may no longer watch stage, which is nullptr if unknown.
   std::optional<JoinResult> find_denial_cause(TimePoint now,
                                               const ShardConfiguration& configuration,

@@ -17,6 +17,11 @@ constexpr double min_cpu_bound_load = 0.3;
 // What a stream costs for its frames and feedback, whatever their size, as the rate that takes as
 // much CPU.
 constexpr double fixed_cost_mbps = 5;
+// A cut to a heavier scene multiplies a stream's cost by about this much, and viewers then lose
+// detail until they have moved. A redirect costs a second handshake, which among fewer relays would
+// seldom find a lighter one.
+constexpr double heavy_scene_factor = 2.5;
+constexpr std::size_t min_redirect_target_count = 2;
 
 }  // namespace
 
@@ -96,6 +101,15 @@ double OverloadController::compute_cpu_rate_limit(const ViewerSession& session) 
   if (session.is_trial) return 0;
   return std::lerp(to_megabits_per_second(fixed_overhead_rate), base_layer_mbps,
                    cpu_.get_frame_fraction());
+}
+
+CpuRoom OverloadController::get_cpu_room(std::size_t other_relay_count) const {
+  const auto spare_count = static_cast<double>(count_spare_streams());
+  if (spare_count == 0) return CpuRoom::None;
+  const bool fits_heavy_scene =
+      spare_count >= (heavy_scene_factor - 1) * static_cast<double>(fan_out_.get_stream_count());
+  return fits_heavy_scene || other_relay_count < min_redirect_target_count ? CpuRoom::Ample
+                                                                           : CpuRoom::Scarce;
 }
 
 void OverloadController::fill_report(ShardReport& report) const {

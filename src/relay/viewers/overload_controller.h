@@ -28,15 +28,16 @@ class OverloadController {
   // Includes the viewers that have come and gone since the last measurement, so that those who move
   // here stop once the loads are even.
   RelayLoad get_load(int added_viewer_count = 0) const;
-  // Returns how many more viewers the thread's CPU can serve at full detail.
-  std::size_t count_spare_streams() const {
-    return cpu_.count_spare_streams(fan_out_.get_stream_count() + time_shifted_count_);
-  }
+  CpuRoom get_cpu_room(std::size_t other_relay_count) const;
   bool is_egress_limited() const { return egress_.get_load() >= 1; }
   CpuGovernor& get_cpu_governor() { return cpu_; }
   void fill_report(ShardReport& report) const;
 
  private:
+  // Returns how many more viewers the thread's CPU can serve at full detail.
+  std::size_t count_spare_streams() const {
+    return cpu_.count_spare_streams(fan_out_.get_stream_count() + time_shifted_count_);
+  }
   void apply_limits_to_sessions();
   double compute_cpu_rate_limit(const ViewerSession& session) const;
 

@@ -23,7 +23,8 @@ class ViewerDirectory {
   std::vector<StageList> make_stage_lists(const Ticket& ticket) const;
   // Returns a relay of the same region, unless there is none or allows_other_region is true.
   std::optional<RelayContact> draw_redirect(bool allows_other_region);
-  bool has_local_relay() const { return !local_relays_.empty(); }
+  // The other relays of this region.
+  std::size_t count_local_relays() const { return local_relays_.size(); }
 
  private:
   void apply_membership(const Membership& membership);

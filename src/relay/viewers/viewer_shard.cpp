@@ -155,7 +155,7 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     ++report_.sessions.unauthorized_count;
     transport_.send_bytes(session.connection, *refusal);
   } else if (auto request = parse_message<JoinRequest>(message)) {
-    request->allows_redirect &= directory_.has_local_relay();
+    request->allows_redirect &= directory_.count_local_relays() > 0;
     handle_join(now, session, *request);
   } else if (!session.access.grant) {
     return;
@@ -197,8 +197,9 @@ void ViewerShard::handle_join(TimePoint now, ViewerSession& session, const JoinR
   if (session.refusal) {
     result = *session.refusal;
   } else if (request.request_id != session.accepted_request_id || session.stage_id == 0) {
-    const JoinDecision decision = join_policy_.decide_join(
-        now, configuration_, request, session.access, overload_.count_spare_streams() > 0);
+    const JoinDecision decision =
+        join_policy_.decide_join(now, configuration_, request, session.access,
+                                 overload_.get_cpu_room(directory_.count_local_relays()));
     result = decision.result;
     if (result == JoinResult::TooFar) {
       const ShardStage& stage = *find_stage_configuration(decision.stage_id);

@@ -152,6 +152,32 @@ TEST_F(ViewerShardTest, FullRelayRedirectsOnlyWhileAnotherHasCapacity) {
   }
 }
 
+class CpuRedirectTest : public ViewerShardTest {
+ protected:
+  // Without frames, a thread assumes that it can serve 500 viewers.
+  int count_viewers_before_redirect(int relay_count) {
+    admission.egress_mbps = 100'000;
+    admission.max_viewer_count = 10'000;
+    start_cluster(1, relay_count);
+    kill_node("encoder-0");
+    int count = 0;
+    while (count < 250 && join_relay("relay-0", {.allows_redirect = true,
+                                                 .ticket = issue_ticket()}) == JoinResult::Admitted)
+      ++count;
+    return count;
+  }
+};
+
+TEST_F(CpuRedirectTest, RelayRedirectsOnceItsCpuWouldNotCarryAHeavierScene) {
+  EXPECT_NEAR(count_viewers_before_redirect(3), 200, 5);
+  EXPECT_EQ(viewers.back()->response->result, JoinResult::Redirected);
+  EXPECT_EQ(request_join(*viewers.back(), {.ticket = issue_ticket()}), JoinResult::Admitted);
+}
+
+TEST_F(CpuRedirectTest, OneOfTwoRelaysDoesNotRedirectForItsCpu) {
+  EXPECT_EQ(count_viewers_before_redirect(2), 250);
+}
+
 TEST_F(ViewerShardTest, RestartedFarRelayAsksForAShortWaitAndServesSoon) {
   start_cluster(1, 0, 1);
   const std::string resume_token = add_viewer("relay-0").response->resume_token;
