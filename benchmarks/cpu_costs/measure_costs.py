@@ -28,6 +28,8 @@ PIPELINE_THREAD_COUNT = 16
 # are those that the simulator uses for an encoder without a core count.
 SUBSAMPLED_TO_FUSED_RATIO = 1 / 6
 BASE_TO_KEY_POINT_RATIO = 300 / 22
+# Both grow with the viewers in every workload, so only a very quiet machine separates them.
+FEEDBACK_TO_BURST_RATIO = 0.38
 
 
 @contextmanager
@@ -155,8 +157,8 @@ def print_costs(programs: Path, values: Values) -> None:
     with ThreadPoolExecutor() as pool:
         rates = dict(zip(workloads, pool.map(lambda workload: count_operations(programs, workload), workloads.values())))
     costs = {name: values[name] for name in ("ticket_check", "seat_report_byte")}
-    names = ("wakeup", "viewer_datagram_received", "node_datagram_received", "burst_sent", "datagram_sent")
-    unknowns: list[Values] = [{name: 1} for name in names]
+    unknowns: list[Values] = [{name: 1} for name in ("wakeup", "node_datagram_received", "datagram_sent")]
+    unknowns.append({"burst_sent": 1, "viewer_datagram_received": FEEDBACK_TO_BURST_RATIO})
     unknowns.append({"server_flight": values["flight_share"], "handshake_completed": 1 - values["flight_share"]})
     costs |= fit_costs(rates, {name: values[name] for name in RELAY_WORKLOADS}, costs, unknowns)
     costs |= fit_costs(rates, {name: values[f"{name}_loop"] for name in ENCODER_WORKLOADS}, costs, [{"sample_received": 1}])
