@@ -10,6 +10,7 @@ Each question was written before its machines were started. `benchmarks/cluster/
    for 20,000 to 25,000 viewers, with a real time service, before 50,000 need twice as many.
 3. **Do tiles encode 3 to 5 million voxels on 40 machines of four cores, and who is last?** One machine has 32 cores for a job of about 60, and its loopback hides the 6 Gbit/s of rig images.
    It takes the 40 encoders, 8 rig hosts, and 11 machines for the relays, viewers and archive.
+4. **Does `world.toml` hold at `full`, with 150,000 simulated viewers and CPU charged?** It needs about 50 GB and six core-hours, so it takes one machine of 32 cores that runs nothing else.
 
 ## Questions 1 and 2: commit 4f768196
 
