@@ -78,10 +78,10 @@ def format_config():
     return text
 
 
-def distribute_files(root):
+def distribute_files(root, config):
     source = root / "operator"
     source.mkdir()
-    (source / "voxcast.toml").write_text(format_config())
+    (source / "voxcast.toml").write_text(config)
     subprocess.run([PROGRAM, "init", "--directory", source], check=True)
     for machine, names in MACHINES.items():
         if machine == "operator":
@@ -130,7 +130,7 @@ class Deployment:
 
 @pytest.fixture
 def deployment(network, tmp_path):
-    distribute_files(tmp_path)
+    distribute_files(tmp_path, format_config())
     deployment = Deployment(tmp_path)
     yield deployment
     deployment.kill_nodes()
@@ -155,11 +155,62 @@ def test_a_show_on_separate_machines_survives_the_loss_of_two(deployment, tmp_pa
     wait_until(lambda: "Wrote" in run_on("operator", "replay", "export", "-o", tmp_path / "show.vxc"))
 
 
-def test_a_venue_behind_nat_needs_only_outbound_connections(deployment):
-    def run_nft(*arguments, rules=None):
-        command = ["ip", "netns", "exec", get_namespace("switch"), "nft", *arguments]
-        return subprocess.run(command, input=rules, stdout=subprocess.PIPE, text=True, check=True).stdout
+def run_nft(*arguments: str, rules: str | None = None) -> str:
+    command = ["ip", "netns", "exec", get_namespace("switch"), "nft", *arguments]
+    return subprocess.run(command, input=rules, stdout=subprocess.PIPE, text=True, check=True).stdout
 
+
+def install_venue_firewall() -> None:
+    run_nft("-f", "-", rules=re.search(r"```nft\n(.*?)```", (REPOSITORY / "docs/deployment.md").read_text(), re.S)[1])
+
+
+@pytest.mark.cores(8)
+def test_the_tiles_of_a_venue_behind_nat_reach_viewers_and_the_archive(network, tmp_path, monkeypatch) -> None:
+    def list_tile_encoders() -> list[str]:
+        nodes = deployment.get_nodes().values()
+        return [node["name"] for node in nodes for tile in node.get("tiles", []) if tile["point_count"] > 0]
+
+    def run_replay(*arguments: str) -> list[dict]:
+        return read_json_lines(deployment.run_on("operator", "replay", *arguments, "--json"))
+
+    def wait_for_tiled_frame() -> dict:
+        """Returns a frame that is captured from now on, and is reported with every tile."""
+        start_time_s = wait_until(lambda: deployment.get_nodes()["archive-1"].get("cluster_time_seconds"))
+
+        def list_frames() -> list[dict]:
+            frames = run_replay("follow", "--duration", "0.3")
+            return [frame for frame in frames if frame["capture_time_us"] > start_time_s * 10**6]
+
+        return wait_until(lambda: next((frame for frame in list_frames() if frame["layer_count"] > 1), None))
+
+    # No single thread encodes this scene at 30 fps.
+    monkeypatch.setitem(MACHINES, "standby", [f"encoder-{number}" for number in range(2, 7)])
+    config = format_config().replace("points_per_frame = 10000", "points_per_frame = 400000")
+    distribute_files(tmp_path, config.replace("role = 'encoder'", "role = 'encoder'\nthread_count = 1"))
+    install_venue_firewall()
+    deployment = Deployment(tmp_path)
+    try:
+        deployment.start_nodes()
+        wait_until(lambda: all(node["is_ready"] for node in deployment.get_nodes().values()))
+        deployment.run_on("operator", "stage", "live", "main", check=True)
+        wait_until(list_tile_encoders)
+        ticket = deployment.run_on("operator", "ticket", "--stage", "main").strip()
+        wait_until(lambda: deployment.watch_from_home(ticket).get("layer_count", 0) > 1)
+        frame = wait_for_tiled_frame()
+
+        deployment.kill_nodes(wait_until(list_tile_encoders)[0])
+        wait_for_tiled_frame()
+        wait_until(lambda: "ended" in deployment.run_on("operator", "stage", "ended", "main"))
+        assert wait_until(lambda: run_replay("verify"))[0]["failures"] == []
+        selection = ["--at", str(frame["capture_time_us"]), "--duration", "0.001", "--allow-gaps"]
+        deployment.run_on("operator", "replay", "export", *selection, "-o", tmp_path / "frame", check=True)
+        [exported_frame] = (tmp_path / "frame").iterdir()
+        assert int(re.search(rb"element vertex (\d+)", exported_frame.read_bytes())[1]) > 10000
+    finally:
+        deployment.kill_nodes()
+
+
+def test_a_venue_behind_nat_needs_only_outbound_connections(deployment):
     def list_outbound_only_nodes():
         nodes = deployment.get_nodes().values()
         return {node["name"] for node in nodes if node["is_ready"] and node.get("is_outbound_only")}
@@ -168,7 +219,7 @@ def test_a_venue_behind_nat_needs_only_outbound_connections(deployment):
         nodes = deployment.get_nodes()
         return sum(nodes[name].get("spooled_segment_count", math.nan) for name in ["encoder-1", "encoder-2"])
 
-    run_nft("-f", "-", rules=re.search(r"```nft\n(.*?)```", (REPOSITORY / "docs/deployment.md").read_text(), re.S)[1])
+    install_venue_firewall()
     deployment.start_nodes()
     wait_until(lambda: list_outbound_only_nodes() == {"rig-1", "encoder-1", "encoder-2"})
     assert re.search(r"counter packets [1-9]", run_nft("list", "ruleset")), "the firewall dropped nothing"
