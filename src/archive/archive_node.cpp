@@ -13,7 +13,7 @@ ArchiveNode::ArchiveNode(Transport& transport, HttpClient& client, KeyValueStore
     : transport_(transport),
       name_(options.name),
       timebase_(transport, options.name, options.timebase),
-      service_(client, store, disk, options.name, options.seed, options.signer) {}
+      service_(client, store, disk, options.name, options.seed, options.signer, *options.jobs) {}
 
 void ArchiveNode::set_membership(TimePoint now, const Membership& membership) {
   timebase_.set_membership(now, membership);
@@ -140,8 +140,9 @@ void ArchiveNode::start_recording(const StageName& stage) {
 }
 
 void ArchiveNode::cut_segments(Recording& recording, IntervalIndex last_index) {
-  for (const Segment& segment : recording.cutter.cut_segments(last_index))
-    service_.add_segment(segment);
+  for (Segment& segment : recording.cutter.cut_segments_with_both_forms(last_index)) {
+    if (segment.has_base_media()) service_.add_recording(std::move(segment));
+  }
 }
 
 void ArchiveNode::cut_due_segments(TimePoint now) {

@@ -11,6 +11,7 @@ struct ArchiveNodeOptions {
   TimebaseOptions timebase;
   std::uint64_t seed = 0;  // Must differ between runs.
   DocumentSigner signer;   // For deletions.
+  JobRunner* jobs = &get_inline_job_runner();
 };
 
 struct ArchiveStageStatus {

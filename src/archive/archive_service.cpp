@@ -2,6 +2,7 @@
 
 #include "archive/archive_routes.h"
 #include "archive/drop_collector.h"
+#include "archive/form_selector.h"
 #include "archive/migration/legacy_history.h"
 #include "archive/supplement.h"
 #include "protocol/field_serialization.h"
@@ -42,8 +43,9 @@ Error make_permission_error(Role role, const std::string& target) {
 }  // namespace
 
 ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& disk, NodeName name,
-                               std::uint64_t run_id, DocumentSigner signer)
-    : manifest_(store),
+                               std::uint64_t run_id, DocumentSigner signer, JobRunner& jobs)
+    : jobs_(jobs),
+      manifest_(store),
       segment_store_(disk),
       peers_(client, timer_, std::move(name),
              [this](HttpCall call, auto callback) {
@@ -54,8 +56,9 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
       spools_(client),
       monitor_(manifest_, peers_, timer_),
       event_log_(manifest_, segment_store_, std::move(signer)),
-      replica_(segment_store_, peers_, std::bind_front(&ShowEventLog::add_stamps, &event_log_)),
-      selector_(replica_, peers_, spools_, timer_),
+      replica_(segment_store_, peers_, jobs,
+               std::bind_front(&ShowEventLog::add_stamps, &event_log_)),
+      selector_(replica_, peers_, spools_, jobs, timer_),
       committer_(manifest_, replica_, selector_, peers_, timer_,
                  [this](const SegmentRecord& record) { handle_report(record); }),
       backfiller_(manifest_, monitor_, event_log_, replica_, selector_, committer_, spools_,
@@ -87,10 +90,30 @@ void ArchiveService::set_membership(const Membership& membership) {
 }
 
 void ArchiveService::add_segment(const Segment& segment) {
-  for (const ShowEvent& event : list_wall_time_overrides(event_log_.get_events(segment.key.stage),
-                                                         segment.key.interval_index))
-    event_log_.add_event(event);
+  add_wall_time_overrides(segment.key);
   tasks_.start_task(committer_.commit_candidate(serialize_segment(segment)));
+}
+
+void ArchiveService::add_recording(Segment segment) {
+  add_wall_time_overrides(segment.key);
+  tasks_.start_task(commit_recording(std::move(segment)));
+}
+
+void ArchiveService::add_wall_time_overrides(const SegmentKey& key) {
+  for (const ShowEvent& event :
+       list_wall_time_overrides(event_log_.get_events(key.stage), key.interval_index))
+    event_log_.add_event(event);
+}
+
+Task<Status> ArchiveService::commit_recording(Segment segment) {
+  const SegmentKey key = segment.key;
+  serializing_keys_.insert(key);
+  auto serialize = [segment = std::move(segment)] {
+    return serialize_segment(select_stored_forms(segment));
+  };
+  SerializedSegment candidate = co_await jobs_.run_job(std::move(serialize));
+  serializing_keys_.erase(key);
+  co_return co_await committer_.commit_candidate(std::move(candidate));
 }
 
 void ArchiveService::handle_request(HttpRequest request, HttpResponder responder) {
@@ -107,7 +130,7 @@ ArchiveServiceStatus ArchiveService::get_status() const {
   status.scrub = scrubber_.get_status();
   status.rewind_read_count = rewind_.get_read_count();
   status.write_status = segment_store_.get_write_status();
-  status.pending_segment_count = committer_.get_active_keys().size();
+  status.pending_segment_count = committer_.get_active_keys().size() + serializing_keys_.size();
   return status;
 }
 
@@ -162,6 +185,9 @@ Task<Result<std::string>> ArchiveService::serve_operator(std::string target, std
 Task<Result<std::string>> ArchiveService::serve_peer(std::string target, std::string body) {
   const auto invoke_replica = [&](auto method) { return invoke_method(replica_, method, body); };
   if (target == archive_routes::find_candidate) {
+    constexpr Duration poll_interval = 5ms;
+    const Result<SegmentKey> key = parse_fields<SegmentKey>(body);
+    while (key && serializing_keys_.contains(*key)) co_await timer_.sleep_for(poll_interval);
     co_return co_await invoke_replica(&SegmentReplica::find_candidate);
   }
   if (target == archive_routes::store_segment || target == archive_routes::commit_segment) {

@@ -26,11 +26,14 @@ class ArchiveService : public StateMachine {
  public:
   // run_id must differ between runs of the node.
   ArchiveService(HttpClient& client, KeyValueStore& store, Disk& disk, NodeName name,
-                 std::uint64_t run_id, DocumentSigner signer);
+                 std::uint64_t run_id, DocumentSigner signer,
+                 JobRunner& jobs = get_inline_job_runner());
 
   void set_membership(const Membership& membership);
   bool is_holder(const StageName& stage) const { return peers_.is_holder(stage); }
   void add_segment(const Segment& segment);
+  // The same for a segment with both forms, of which a job selects the stored ones.
+  void add_recording(Segment segment);
   // Dates the commands that have no exact time.
   void record_time(TimePoint now, std::optional<ClusterTime> cluster_time,
                    ClusterTime run_start_time = {}) {
@@ -47,6 +50,8 @@ class ArchiveService : public StateMachine {
   TimePoint get_next_timeout() const override { return timer_.get_next_timeout(); }
 
  private:
+  void add_wall_time_overrides(const SegmentKey& key);
+  Task<Status> commit_recording(Segment segment);
   Task<Result<std::string>> serve_request(Role peer_role, std::string target, std::string body);
   Task<Result<std::string>> serve_operator(std::string target, std::string body);
   Task<Result<std::string>> serve_peer(std::string target, std::string body);
@@ -56,6 +61,7 @@ class ArchiveService : public StateMachine {
   Task<Result<bool>> is_commit_damaged(SegmentId id);
   void handle_report(const SegmentRecord& record);
 
+  JobRunner& jobs_;
   TaskTimer timer_;
   Manifest manifest_;
   SegmentStore segment_store_;
@@ -73,7 +79,8 @@ class ArchiveService : public StateMachine {
   IdleDetector idle_detector_;
   RewindService rewind_;
   ReportFeed report_feed_;
-  ArchiveServiceStatus status_;  // The fields about reports.
+  ArchiveServiceStatus status_;            // The fields about reports.
+  std::set<SegmentKey> serializing_keys_;  // Of add_recording(), until they are candidates.
   bool has_started_ = false;
   TaskGroup tasks_;
 };

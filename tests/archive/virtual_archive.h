@@ -108,6 +108,24 @@ class MemoryDisk : public Disk {
   VirtualClock& clock_;
 };
 
+class VirtualJobRunner : public JobRunner {
+ public:
+  explicit VirtualJobRunner(VirtualClock& clock) : clock_(clock) {}
+
+  void start_job(const std::function<void()>& job, const Callback& callback) override {
+    if (duration == 0us) return JobRunner::start_job(job, callback);
+    clock_.run_after(duration, [=, this] {
+      job();
+      callback(clock_.now, {});
+    });
+  }
+
+  Duration duration{};
+
+ private:
+  VirtualClock& clock_;
+};
+
 // Three ArchiveServices that record one stage, and a client that follows their reports.
 class VirtualArchive {
  public:
@@ -134,7 +152,7 @@ class VirtualArchive {
   void start_node(Node& node) {
     node.service =
         std::make_unique<ArchiveService>(node.client, store, node.disk, node.name, ++run_count_,
-                                         make_test_document_signer(Role::Archive, node.name));
+                                         make_test_document_signer(Role::Archive, node.name), jobs);
     node.service->set_membership(membership);
     clock.machines.push_back(node.service.get());
     connect_node(node);
@@ -213,6 +231,7 @@ class VirtualArchive {
 
   VirtualClock clock;
   MemoryStore store{clock};
+  VirtualJobRunner jobs{clock};
   VirtualHttpClient::Servers servers;
   std::deque<Node> nodes;
   VirtualHttpClient operator_client{clock, servers, Role::Operator, "operator"};

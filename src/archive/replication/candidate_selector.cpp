@@ -203,14 +203,16 @@ bool CandidateSelector::should_wait_for_source(const SegmentKey& key,
 
 Task<Result<SegmentId>> CandidateSelector::merge_offers(SegmentKey key, std::vector<Offer> offers,
                                                         std::vector<Offer> all_offers) {
-  const Result<std::vector<Segment>> recordings = co_await fetch_offers(key, offers);
+  Result<std::vector<Segment>> recordings = co_await fetch_offers(key, offers);
   VOXCAST_CO_RETURN_IF_ERROR(recordings);
   if (recordings->empty()) {
     co_return make_error(ErrorCode::NotFound,
                          fmt::format("no node has a recording of interval {}", key.interval_index));
   }
-  SerializedSegment merged =
-      serialize_segment(merge_segments(*recordings, get_frame_interval(key.stage)));
+  auto merge = [recordings = std::move(*recordings), interval = get_frame_interval(key.stage)] {
+    return serialize_segment(merge_segments(recordings, interval));
+  };
+  SerializedSegment merged = co_await jobs_.run_job(std::move(merge));
   // Without a spool's key forms, an inserted frame cuts the delta forms after it off their
   // reference.
   const auto& [best_node, best] = offers[0];
@@ -275,7 +277,8 @@ Task<Result<Segment>> CandidateSelector::fetch_offer(Offer offer) {
     contents = co_await read_spooled_segment(offer.node, id.key);
   }
   VOXCAST_CO_RETURN_IF_ERROR(contents);
-  co_return parse_segment(*contents);
+  auto parse = [contents = std::move(*contents)] { return parse_segment(contents); };
+  co_return co_await jobs_.run_job(std::move(parse));
 }
 
 Task<Result<std::string>> CandidateSelector::read_spooled_segment(NodeRecord encoder,

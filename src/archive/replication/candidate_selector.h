@@ -12,8 +12,8 @@ namespace voxcast {
 class CandidateSelector {
  public:
   CandidateSelector(SegmentReplica& replica, ArchivePeers& peers, SpoolClient& spools,
-                    TaskTimer& timer)
-      : replica_(replica), peers_(peers), spools_(spools), timer_(timer) {}
+                    JobRunner& jobs, TaskTimer& timer)
+      : replica_(replica), peers_(peers), spools_(spools), jobs_(jobs), timer_(timer) {}
 
   void set_membership(const Membership& membership);
 
@@ -66,6 +66,7 @@ class CandidateSelector {
   SegmentReplica& replica_;
   ArchivePeers& peers_;
   SpoolClient& spools_;
+  JobRunner& jobs_;
   TaskTimer& timer_;
   std::map<StageName, double> frame_rates_hz_;
   std::map<SegmentKey, Selection> selections_;

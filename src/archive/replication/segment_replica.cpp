@@ -92,9 +92,12 @@ Task<Result<SegmentSummary>> SegmentReplica::fetch_summary(SegmentId id) {
   Result<SharedContents> contents = co_await read_segment(id);
   if (!contents) contents = co_await fetch_segment(id);
   VOXCAST_CO_RETURN_IF_ERROR(contents);
-  const Result<Segment> segment = parse_segment(**contents);
-  VOXCAST_CO_RETURN_IF_ERROR(segment);
-  co_return summarize_segment(*segment);
+  auto summarize = [contents = *contents]() -> Result<SegmentSummary> {
+    const Result<Segment> segment = parse_segment(*contents);
+    VOXCAST_RETURN_IF_ERROR(segment);
+    return summarize_segment(*segment);
+  };
+  co_return co_await jobs_.run_job(std::move(summarize));
 }
 
 Task<Status> SegmentReplica::confirm_commit(SegmentId id) {
@@ -116,11 +119,15 @@ Task<Status> SegmentReplica::confirm_commit(SegmentId id) {
 Task<Result<SegmentSummary>> SegmentReplica::summarize_file(SegmentId id) {
   const Result<SharedContents> contents = co_await read_segment(id);
   VOXCAST_CO_RETURN_IF_ERROR(contents);
-  const Result<Segment> segment = parse_segment(**contents);
-  VOXCAST_CO_RETURN_IF_ERROR(segment);
-  handle_stamps_(segment->key.stage, segment->stamps);
-  const SerializedSegment serialized = serialize_segment(*segment);
-  if (serialized.record.get_id() == id) co_return summarize_segment(serialized);
+  auto reserialize = [contents = *contents]() -> Result<SerializedSegment> {
+    const Result<Segment> segment = parse_segment(*contents);
+    VOXCAST_RETURN_IF_ERROR(segment);
+    return serialize_segment(*segment);
+  };
+  const Result<SerializedSegment> serialized = co_await jobs_.run_job(std::move(reserialize));
+  VOXCAST_CO_RETURN_IF_ERROR(serialized);
+  handle_stamps_(serialized->record.key.stage, serialized->stamps);
+  if (serialized->record.get_id() == id) co_return summarize_segment(*serialized);
   co_return make_error(
       ErrorCode::Corrupt,
       fmt::format("the file of interval {} holds another segment", id.key.interval_index));

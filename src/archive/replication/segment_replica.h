@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/job_runner.h"
 #include "archive/replication/archive_peers.h"
 #include "archive/segment_summary.h"
 #include "archive/storage/segment_store.h"
@@ -14,8 +15,9 @@ class SegmentReplica {
   using StampCallback = std::function<void(const StageName&, const std::vector<StageStamp>&)>;
 
   // handle_stamps gets those of each segment before this node commits it.
-  SegmentReplica(SegmentStore& store, ArchivePeers& peers, StampCallback handle_stamps)
-      : store_(store), peers_(peers), handle_stamps_(std::move(handle_stamps)) {}
+  SegmentReplica(SegmentStore& store, ArchivePeers& peers, JobRunner& jobs,
+                 StampCallback handle_stamps)
+      : store_(store), peers_(peers), jobs_(jobs), handle_stamps_(std::move(handle_stamps)) {}
 
   // A candidate is this node's own or merged recording of an interval that is not yet reported.
   void add_candidate(SerializedSegment segment);
@@ -59,6 +61,7 @@ class SegmentReplica {
 
   SegmentStore& store_;
   ArchivePeers& peers_;
+  JobRunner& jobs_;
   StampCallback handle_stamps_;
   std::map<SegmentKey, Candidate> candidates_;
   NodeName last_source_;  // The peer that served the last fetch.

@@ -2,6 +2,7 @@
 #include "archive/archive_routes.h"
 #include "archive/storage/file_disk.h"
 #include "control/remote_store.h"
+#include "encoder/heap_reserve.h"
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
 #include "node/roles/viewing_hosting.h"
@@ -10,6 +11,22 @@ namespace voxcast {
 namespace {
 
 constexpr std::uint64_t reserved_disk_size = 512 << 20;
+
+class ThreadedJobRunner : public JobRunner {
+ public:
+  explicit ThreadedJobRunner(EventLoop& loop) : loop_(loop) {}
+
+  void start_job(const std::function<void()>& job, const Callback& callback) override {
+    workers_.post_job([this, job, callback] {
+      job();
+      loop_.post([callback](TimePoint now) { callback(now, {}); });
+    });
+  }
+
+ private:
+  EventLoop& loop_;
+  WorkerPool workers_{2};  // A merge then does not delay the next second.
+};
 
 nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk& disk) {
   nlohmann::json stages = nlohmann::json::array();
@@ -40,7 +57,9 @@ nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk&
 }  // namespace
 
 Status run_archive_role(RoleHost& host) {
+  configure_heap(/*is_shared=*/false);
   NodeProcess& process = host.get_process();
+  ThreadedJobRunner jobs(process.get_loop());
   Network& network = process.get_network();
   FileDisk disk(process.get_loop(), process.get_data_directory(), reserved_disk_size);
   RemoteStore store(network, process.get_config().get_advertised_addresses(Role::Control));
@@ -49,7 +68,8 @@ Status run_archive_role(RoleHost& host) {
                    {.name = process.get_node().name,
                     .timebase = host.get_timebase_options(),
                     .seed = generate_run_seed(),
-                    .signer = process.get_signer()});
+                    .signer = process.get_signer(),
+                    .jobs = &jobs});
   network.add_route(archive_routes::prefix, {Role::Archive, Role::Operator},
                     std::bind_front(&ArchiveNode::handle_request, &node));
   const auto viewings = serve_viewing_records(process);

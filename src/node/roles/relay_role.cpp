@@ -3,6 +3,7 @@
 
 #include "config/credential_directory.h"
 #include "config/web_exposure.h"
+#include "encoder/heap_reserve.h"
 #include "node/roles/relay_list_route.h"
 #include "node/roles/relay_rewind.h"
 #include "node/roles/relay_status_json.h"
@@ -82,6 +83,7 @@ RelayOptions make_relay_options(RoleHost& host, ViewingUploadHost& viewings) {
 }  // namespace
 
 Status run_relay_role(RoleHost& host) {
+  configure_heap(/*is_shared=*/false);
   NodeProcess& process = host.get_process();
   VOXCAST_RETURN_IF_ERROR(check_web_exposure(process.get_node()));
   const auto verifier = load_access_verifier(process.get_config());

@@ -28,6 +28,7 @@ class TileSpoolTest : public testing::Test, protected VirtualArchive {
       encoders.push_back({name, MemoryDisk(clock)});
       start_encoder(encoders.back());
     }
+    jobs.duration = 120ms;
     broadcast_membership();
     follow_reports();
   }
@@ -72,9 +73,9 @@ class TileSpoolTest : public testing::Test, protected VirtualArchive {
       }
       clock.advance_by(test_frame_interval);
     }
-    for (const Segment& segment : cutter.cut_segments(interval_index)) {
+    for (const Segment& segment : cutter.cut_segments_with_both_forms(interval_index)) {
       for (Node& node : nodes) {
-        if (node.service) node.service->add_segment(segment);
+        if (node.service && segment.has_base_media()) node.service->add_recording(segment);
       }
     }
   }
@@ -125,6 +126,17 @@ TEST_F(TileSpoolTest, ACompleteSecondReadsNoSpoolAndReleasesAll) {
   EXPECT_EQ(decode_report(1), "##########");
   EXPECT_EQ(count_reads(), 0);
   expect_empty_spools();
+}
+
+TEST_F(TileSpoolTest, ASurveyWaitsForAHolderThatStillSerializesItsRecording) {
+  const auto omit_tile = [](int, const EncodedLayer& layer) { return layer.tile_id != 1; };
+  nodes[0].service->add_segment(
+      TiledStage(tile_count).capture_second({stage, 0}, omit_tile).cut_segments(0)[0]);
+  nodes[1].service->add_recording(
+      tiled_stage.capture_second({stage, 0}).cut_segments_with_both_forms(0)[0]);
+  EXPECT_EQ(nodes[1].service->get_status().pending_segment_count, 1U);
+  clock.advance_by(3s);
+  EXPECT_EQ(decode_report(0), "##########");
 }
 
 TEST_F(TileSpoolTest, TheReportHasATileThatOnlyItsSpoolHolds) {
