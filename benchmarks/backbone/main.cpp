@@ -23,8 +23,8 @@ const StageName stage_name = "main";
 constexpr std::uint8_t tile_layer_count = 9, tile_slice_count = 8, trunk_layer_count = 2;
 constexpr std::size_t base_layer_size = 4000;
 constexpr int source_process_count = 4;
-// From the capture: the trunks, and then all other layers of all tiles at once.
-constexpr Duration trunk_delay = 1ms, detail_delay = 11ms;
+// All tiles publish each layer at the same time, and the last at detail_delay after the capture.
+constexpr Duration layer_interval = 2ms, detail_delay = tile_layer_count * layer_interval;
 constexpr Duration warmup_duration = 3s;
 
 struct BenchmarkOptions {
@@ -33,7 +33,7 @@ struct BenchmarkOptions {
   double bitrate_mbps = 300;
   double duration_s = 5;
   // The tiles of the previous frame may still be on their way when a base layer is published.
-  double base_delay_ms = 12;
+  double base_delay_ms = 19;
 };
 
 template <typename Value>
@@ -234,12 +234,11 @@ class Benchmark {
       const TimePoint capture_time = get_frame_time(get_frame_number(get_monotonic_time()) + 1);
       for (auto& [tile_id, node] : nodes) {
         for (std::uint8_t index = 0; index < (tile_id == 0 ? 1 : tile_layer_count); ++index) {
-          const Duration delay = tile_id == 0
-                                     ? from_milliseconds(options_.base_delay_ms)
-                                     : (index < trunk_layer_count ? trunk_delay : detail_delay);
+          const Duration delay = tile_id == 0 ? from_milliseconds(options_.base_delay_ms)
+                                              : (index + 1) * layer_interval;
           const SharedLayer layer =
               make_layer(options_, tile_id, ClusterTime(capture_time.time_since_epoch()), index);
-          loop.start_timer(capture_time + delay + 1us * index - get_monotonic_time(),
+          loop.start_timer(capture_time + delay - get_monotonic_time(),
                            [&node, layer](TimePoint now) { node.publish_layer(now, layer); });
         }
       }
@@ -325,7 +324,7 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::Range(1.0, 2000.0));
   app.add_option("--seconds", options.duration_s, "Measured time")->check(CLI::Range(1.0, 600.0));
   app.add_option("--base-delay-ms", options.base_delay_ms,
-                 "From the capture to the base layer; the tiles end at 11")
+                 "From the capture to the base layer; the tiles end at 18")
       ->check(CLI::Range(0.0, 20.0));
   CLI11_PARSE(app, argument_count, arguments);
   voxcast::Benchmark benchmark(options);

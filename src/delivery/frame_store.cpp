@@ -173,6 +173,7 @@ void FrameStore::collect_tiles(TimePoint now, StoredFrame& frame) {
     if (!tile_store) continue;
     RingBuffer<StoredFrame>& tiles = tile_store->frames_;
     evict_expired(tiles, now, 0, max_stored_frame_count);
+    if (tiles.empty()) tile_store->block_cache_ = {};
     for (auto index = tiles.get_begin_index(); index < tiles.get_end_index(); ++index) {
       if (is_same_capture(frame, tiles[index]) && frame.tiles.size() < max_tile_count)
         frame.tiles.push_back(tiles[index]);

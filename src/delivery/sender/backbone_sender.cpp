@@ -12,6 +12,8 @@ namespace {
 constexpr double backbone_pacing_rate = to_bytes_per_second(1000);
 // Between two blocks of a frame, unless the second is its last. Each block wakes the receiver.
 constexpr Duration min_block_interval = 3ms;
+// The same for a tile. A relay's cost grows with its blocks, and each has 20 tiles or more.
+constexpr Duration min_tile_block_interval = 12ms;
 // As the backlog grows from the first value to the second, the layers shrink to the base.
 constexpr Duration full_detail_backlog = 120ms;
 constexpr Duration base_only_backlog = 250ms;
@@ -150,12 +152,16 @@ void BackboneSender::add_layer(TimePoint now, const LayerArrival& arrival) {
   open_block_size_ += size;
   open_block_->is_last =
       open_block_->layer_end == std::min<int>(layer.layer_count, options_.layer_limit);
-  if (open_block_->is_urgent() || open_block_->is_last) queue_open_block(now);
+  // Layer 0 of a tile waits for layer 1, without which it is useless.
+  if (layer.tile_id != 0 && layer.layer_index == 0) close_time_ = now + min_tile_block_interval;
+  if (layer.tile_id != 0 && layer.layer_index == 1) close_time_ = now + 1us;
+  if ((open_block_->is_urgent() && layer.tile_id == 0) || open_block_->is_last)
+    queue_open_block(now);
 }
 
 void BackboneSender::queue_open_block(TimePoint now) {
   const BlockContent content = *std::exchange(open_block_, std::nullopt);
-  close_time_ = now + min_block_interval;
+  close_time_ = now + (options_.channel == 0 ? min_block_interval : min_tile_block_interval);
   if (store_->has_content(content) &&
       is_frame_sendable(now, store_->get_frames()[*content.frame_index]))
     queue_block(content);

@@ -13,6 +13,8 @@ namespace {
 // A mixed audience takes about this many variants of a frame. A miss costs a copy of what is sent,
 // and its parity.
 constexpr std::size_t max_cached_block_count = 32;
+// Only backbone senders read a tile's store, and all send its newest blocks.
+constexpr std::size_t max_cached_tile_block_count = 6;
 
 // The memory of the parity that a private block has sent, for the thread's next one.
 thread_local std::vector<FragmentBytes> spare_parity_sums;
@@ -218,7 +220,9 @@ std::vector<OutgoingBlock::Part>::const_iterator OutgoingBlock::find_part(
 OutgoingBlock& BlockCache::get_block(const FrameStore& store, const BlockContent& content) {
   auto block = std::ranges::find(blocks_, content, &OutgoingBlock::get_content);
   if (block == blocks_.end()) {
-    if (blocks_.size() < max_cached_block_count)
+    const bool is_tile =
+        content.frame_index && store.get_frames()[*content.frame_index].tile_id != 0;
+    if (blocks_.size() < (is_tile ? max_cached_tile_block_count : max_cached_block_count))
       blocks_.push_back(std::make_unique<OutgoingBlock>());
     block = blocks_.end() - 1;
     (*block)->assign_content(store, content);
