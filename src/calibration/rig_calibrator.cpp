@@ -122,7 +122,8 @@ class RigCalibrator::Implementation {
       views.push_back({view, &find_or_add_rig(view)});
       images.push_back(view.image);
     }
-    const std::vector<SurfaceMatch> matches = find_surface_matches(images, random_);
+    const bool are_cropped = std::ranges::any_of(all_views, &CalibrationView::is_cropped);
+    const std::vector<SurfaceMatch> matches = find_surface_matches(images, are_cropped, random_);
     std::vector<bool> is_suspect;
     for (const View& view : views) is_suspect.push_back(view.rig->outlying_frame_count > 0);
     if (2 * std::ranges::count(is_suspect, true) >= std::ssize(views))
@@ -136,7 +137,8 @@ class RigCalibrator::Implementation {
     }
     add_matches(views, matches);
 
-    const std::size_t median_sample_count = compute_median_sample_count(images);
+    // A working camera may see nothing of a tile.
+    const std::size_t median_sample_count = are_cropped ? 0 : compute_median_sample_count(images);
     std::map<NodeName, RigCalibration> calibrations;
     for (int index = 0; index < std::ssize(views); ++index) {
       const View& view = views[index];

@@ -15,6 +15,7 @@ struct CalibrationView {
   NodeName rig_name;
   const RigImage* image;
   RigCorrection correction;  // The rig has already applied it to image.
+  bool is_cropped = false;   // image has only the samples of a tile.
 };
 
 struct RigCalibration {

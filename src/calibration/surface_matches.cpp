@@ -52,7 +52,8 @@ class IndexedImage {
   }
 
   // Returns nothing if this camera could not see patch. The inner value is absent for free space.
-  std::optional<std::optional<SurfacePatch>> observe_patch(const SurfacePatch& patch) const {
+  std::optional<std::optional<SurfacePatch>> observe_patch(const SurfacePatch& patch,
+                                                           bool is_cropped) const {
     if (!(patch.normal.dot((position_ - patch.center).normalized()) >= min_view_cosine))
       return std::nullopt;
     const Vector3f local = to_camera(patch.center);
@@ -65,6 +66,7 @@ class IndexedImage {
     visit_window(column, row, 1, [&](int, int, const Vector3f& sample) {
       if (!point || (sample - patch.center).norm() < (*point - patch.center).norm()) point = sample;
     });
+    if (!point && is_cropped) return std::nullopt;
     if (!point || to_camera(*point).z() > local.z() + max_match_distance_m)
       return std::optional<SurfacePatch>();
     if ((*point - patch.center).norm() > max_match_distance_m) return std::nullopt;
@@ -172,7 +174,7 @@ class IndexedImage {
 }  // namespace
 
 std::vector<SurfaceMatch> find_surface_matches(std::span<const RigImage* const> images,
-                                               Random& random) {
+                                               bool are_cropped, Random& random) {
   std::vector<IndexedImage> indexed_images;
   for (const RigImage* image : images) indexed_images.emplace_back(*image);
   const auto image_count = static_cast<int>(images.size());
@@ -181,8 +183,9 @@ std::vector<SurfaceMatch> find_surface_matches(std::span<const RigImage* const> 
     const int first = patch_index % image_count;
     const std::optional<SurfacePatch> patch = indexed_images[first].draw_patch(random);
     for (int second = 0; patch && second < image_count; ++second) {
-      const auto observation =
-          second == first ? std::nullopt : indexed_images[second].observe_patch(*patch);
+      const auto observation = second == first
+                                   ? std::nullopt
+                                   : indexed_images[second].observe_patch(*patch, are_cropped);
       if (!observation) continue;
       matches.push_back({{first, second}});
       if (*observation) matches.back().patches = {*patch, **observation};

@@ -35,8 +35,9 @@ struct SurfaceMatch {
 };
 
 // Projects random patches of each pinhole image into the others. It skips the floor, which would
-// outweigh the performers and hide a horizontal shift.
+// outweigh the performers and hide a horizontal shift. In cropped images, a missing pixel may
+// have shown an occluder, so it is no free space.
 std::vector<SurfaceMatch> find_surface_matches(std::span<const RigImage* const> images,
-                                               Random& random);
+                                               bool are_cropped, Random& random);
 
 }  // namespace voxcast

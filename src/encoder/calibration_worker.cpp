@@ -1,5 +1,7 @@
 #include "encoder/calibration_worker.h"
 
+#include <algorithm>
+
 #include "encoder/thread_priority.h"
 
 namespace voxcast {
@@ -13,6 +15,9 @@ constexpr Duration steady_interval = 1020ms;
 
 void CalibrationWorker::offer_frame(CapturedFrame frame) {
   if (frame.is_subsampled || frame.calibrations.empty()) return;
+  if (!frame.crop_times.empty() &&
+      std::ranges::none_of(frame.calibrations, &ImageCalibration::is_comparable))
+    return;
   std::unique_lock lock(mutex_);
   if (frame.capture_time <
       last_capture_time_ + (status_.is_converging ? converging_interval : steady_interval))
@@ -38,7 +43,9 @@ void CalibrationWorker::add_frame(const CapturedFrame& frame) {
   std::vector<CalibrationView> views;
   for (std::size_t index = 0; index < frame.images.size(); ++index) {
     const auto& [correction, is_comparable] = frame.calibrations[index];
-    if (is_comparable) views.push_back({frame.rig_names[index], &frame.images[index], correction});
+    if (is_comparable)
+      views.push_back(
+          {frame.rig_names[index], &frame.images[index], correction, !frame.crop_times.empty()});
   }
   std::unique_lock lock(mutex_);
   const std::shared_ptr<RigCalibrator> calibrator = calibrator_;

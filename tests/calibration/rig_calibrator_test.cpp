@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "calibration/background_model.h"
 #include "core/random.h"
 #include "scene/scene_generator.h"
 
@@ -30,7 +31,7 @@ struct CalibratedStage {
     if (rig_index == covered_rig_index) image = {image.calibration};
     apply_correction(bumps[rig_index], image);
     apply_correction(corrections[rig_index], image);
-    return image;
+    return crop_volume_m ? crop_to_volume(image, *crop_volume_m, 0) : image;
   }
 
   // Returns the misaligned rigs.
@@ -41,7 +42,8 @@ struct CalibratedStage {
       std::vector<CalibrationView> views;
       for (int rig = 0; rig < std::ssize(images); ++rig) {
         images[rig] = capture_image(rig);
-        views.push_back({std::to_string(rig), &images[rig], corrections[rig]});
+        views.push_back(
+            {std::to_string(rig), &images[rig], corrections[rig], crop_volume_m.has_value()});
       }
       misaligned_rigs.clear();
       defects.clear();
@@ -84,6 +86,7 @@ struct CalibratedStage {
   double time_s = 0;
   std::uint8_t min_color_value = 0;
   int covered_rig_index = -1;
+  std::optional<std::array<double, 3>> crop_volume_m;
   std::map<int, RigDefect> defects;  // In the last frame.
 };
 
@@ -120,6 +123,21 @@ TEST(RigCalibratorTest, FlagsOnlyABumpedCameraUntilItIsCorrectedSlow) {
     EXPECT_LT(stage.measure_errors(5).first, 2) << parameter_index;
     EXPECT_LT(stage.measure_errors(4).first, 2) << parameter_index;
   }
+}
+
+TEST(RigCalibratorTest, FindsOnlyABumpedCameraInATileThatOthersOcclude) {
+  SceneDescription description = dance_scene;
+  description.segments[0].performer_count = 16;
+  description.points_per_frame = 1'500'000;
+  description.volume_m = {7, 7, 3};
+  CalibratedStage stage(description);
+  stage.crop_volume_m = {2, 2, 3};
+  for (int frame = 0; frame < 4; ++frame) EXPECT_THAT(stage.calibrate_frames(1), IsEmpty());
+  stage.bumps[5].geometry[0] = 0.03F;
+  EXPECT_THAT(stage.calibrate_frames(2), ElementsAre(5));
+  EXPECT_THAT(stage.calibrate_frames(6), IsEmpty());
+  stage.crop_volume_m.reset();
+  EXPECT_LT(stage.measure_errors(5).first, 4);
 }
 
 TEST(RigCalibratorTest, CameraThatMovedTooFarStaysMisaligned) {
