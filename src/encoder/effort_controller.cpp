@@ -99,7 +99,8 @@ ImageLimits EffortController::get_image_limits() const {
                                   ? unlimited_sample_count
                                   : effort.samples_per_base_point * point_count,
           .max_frame_rate_hz = effort.max_frame_rate_hz,
-          .fallback_sample_count = effort_levels[max_level].samples_per_base_point * point_count};
+          .fallback_sample_count = effort_levels[max_level].samples_per_base_point * point_count,
+          .is_voluntary = is_restricted() && !is_overloaded()};
 }
 
 FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame& frame,
@@ -117,7 +118,7 @@ FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame
     layer_limit = std::clamp(full_layer_count_ - effort.omitted_layer_count, 1, layer_limit);
   pending_frames_[frame.capture_time] = {now, layer_limit > 1};
   requested_layer_count_ = requested_layer_count;
-  return {frame.capture_time, layer_limit, level_ > 0};
+  return {frame.capture_time, layer_limit, is_restricted() ? is_overloaded() : level_ > 0};
 }
 
 void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
@@ -154,7 +155,6 @@ void EffortController::check_base_layer_expiry(TimePoint now, ClusterTime captur
   level_ = fewest_samples_level;
 }
 
-// Returns the age of the oldest frame in the pipeline.
 Duration EffortController::get_pipeline_delay(TimePoint now) const {
   return pending_frames_.empty() ? 0us : now - pending_frames_.begin()->second.start_time;
 }

@@ -40,6 +40,8 @@ class EffortController {
   // socket_delay is that of the RigSubscriber.
   FrameParameters start_frame(TimePoint now, const CapturedFrame& frame, int requested_layer_count,
                               Duration socket_delay);
+  // Returns the age of the oldest frame in the pipeline.
+  Duration get_pipeline_delay(TimePoint now) const;
   void record_layer(TimePoint now, const EncodedLayer& layer, Duration socket_delay);
   // Call this periodically, since a severe overload finishes few frames or none.
   void check_backlog(TimePoint now, Duration socket_delay);
@@ -57,7 +59,6 @@ class EffortController {
   };
 
   void check_base_layer_expiry(TimePoint now, ClusterTime capture_time);
-  Duration get_pipeline_delay(TimePoint now) const;
   void record_delay(TimePoint now, Duration socket_delay, Duration pipeline_delay);
   int choose_lower_level(Duration socket_delay, Duration delay) const;
   void lower_effort(TimePoint now, Duration socket_delay, Duration delay);

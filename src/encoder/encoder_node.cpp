@@ -312,7 +312,9 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
 }
 
 void EncoderNode::apply_tile_plan(TimePoint now, const TilePlan& plan) {
-  EffortController& effort_controller = running_stages_.at(plan.stage).effort_controller;
+  RunningStage& stage = running_stages_.at(plan.stage);
+  stage.has_reduced_tiles = std::ranges::any_of(plan.tiles, &TileAssignment::min_effort_level);
+  EffortController& effort_controller = stage.effort_controller;
   if (plan.has_boxes() && !effort_controller.is_restricted())
     effort_controller.restrict_to_base_layer();
   if (!plan.has_boxes() && effort_controller.is_restricted()) effort_controller = {};
@@ -339,7 +341,8 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
   FrameParameters parameters =
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
   const EffortController& effort = stage.effort_controller;
-  stage.status.reduced_frame_count += effort.omits_layers() && !effort.is_restricted();
+  stage.status.reduced_frame_count +=
+      effort.is_restricted() ? stage.has_reduced_tiles : effort.omits_layers();
   const bool needs_layers =
       publisher_.get_demand(stage.record.name) == SubscriptionLevel::AllLayers ||
       spool_needs_all_layers(stage.record.name);

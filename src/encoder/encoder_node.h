@@ -100,6 +100,7 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
     CueScheduler cues{};
     TimePoint stop_time;             // Advances while the stage is assigned or has subscribers.
     bool is_only_recording = false;  // It runs beyond stop_time, for the spool.
+    bool has_reduced_tiles = false;
     TimePoint idle_time = TimePoint::min();      // Advances with each frame.
     SampleWindow<Duration, 64> provable_ages{};  // Of the base layers when they were published.
     EncoderStageStatus status;                   // Only the fields that describe frames.

@@ -4,17 +4,17 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <array>
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
+#include <vector>
 
 namespace voxcast {
 namespace {
 
 constexpr int max_mmap_threshold = 32 << 20;  // glibc's limit.
-constexpr int max_free_heap_size = 512 << 20;
-constexpr std::size_t block_size = 16 << 20, block_count = 7;
+constexpr int max_free_heap_size = 1024 << 20;
+constexpr std::size_t block_size = 16 << 20;
 
 }  // namespace
 
@@ -22,10 +22,12 @@ void configure_heap(bool is_shared) {
   if (is_shared) mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, max_mmap_threshold);
   mallopt(M_TRIM_THRESHOLD, max_free_heap_size);
+  // Without it, a thread's arena unmaps each of its 64 MiB heaps that becomes empty.
+  if (!is_shared) mallopt(M_TOP_PAD, 2 * max_mmap_threshold);
 }
 
-void prefault_heap() {
-  std::array<void*, block_count> blocks{};
+void prefault_heap(std::size_t size) {
+  std::vector<void*> blocks(size / block_size);
   for (void*& block : blocks) {
     block = std::malloc(block_size);  // Aligned blocks would have gaps between them.
     if (block == nullptr) break;

@@ -216,9 +216,11 @@ Result<std::vector<RigCalibrationReport>> calibrate_stage(OperatorClient& client
     client.get_loop().run_for(poll_interval);
     for (const Json& encoder :
          client.run_task(collect_node_statuses(client, calibrating_encoders))) {
-      for (const Json& stage : encoder.value("stages", Json::array())) {
-        if (stage.value("name", "") == name && !stage.value("is_calibrating", true))
-          return make_reports(*membership, stage["rigs"]);
+      for (const char* key : {"stages", "tiles"}) {
+        for (const Json& stage : encoder.value(key, Json::array())) {
+          if (stage.value("name", "") == name && !stage.value("is_calibrating", true))
+            return make_reports(*membership, stage["rigs"]);
+        }
       }
     }
   }

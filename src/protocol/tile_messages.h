@@ -82,10 +82,11 @@ struct TileFrameReport {
   // fusion.
   Duration full_work_duration{};
   std::uint32_t cell_count = 0;
-  bool is_complete = false;  // It has every layer.
+  std::uint32_t point_count = 0;  // Of its last layer.
+  bool is_complete = false;       // It has every layer.
   static auto get_fields(auto& self) {
     return std::tie(self.capture_time, self.age, self.duration, self.full_work_duration,
-                    self.cell_count, self.is_complete);
+                    self.cell_count, self.point_count, self.is_complete);
   }
 };
 

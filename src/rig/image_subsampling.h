@@ -8,7 +8,7 @@ namespace voxcast {
 inline constexpr std::uint32_t unlimited_sample_count = UINT32_MAX;
 inline constexpr std::uint16_t unlimited_frame_rate_hz = UINT16_MAX;
 
-// What an encoder that lacks CPU time asks a rig to omit.
+// What an encoder asks a rig to omit.
 struct ImageLimits {
   std::uint32_t max_sample_count = unlimited_sample_count;
   std::uint16_t max_frame_rate_hz = unlimited_frame_rate_hz;
@@ -17,6 +17,8 @@ struct ImageLimits {
   // Replaces max_sample_count once these limits are older than lease_duration.
   std::uint32_t fallback_sample_count = unlimited_sample_count;
   Duration lease_duration{};
+  // The encoder keeps up, but has no use for more samples. It is not sent to the rigs.
+  bool is_voluntary = false;
 };
 
 // Returns whether limits omit this frame of a camera that runs at frame_rate_hz.

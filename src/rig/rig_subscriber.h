@@ -123,7 +123,9 @@ class RigSubscriber : public StateMachine {
     TimePoint earliest_capture_time;
   };
 
-  bool is_overloaded() const { return image_limits_.max_sample_count != unlimited_sample_count; }
+  bool is_overloaded() const {
+    return image_limits_.max_sample_count != unlimited_sample_count && !image_limits_.is_voluntary;
+  }
   Duration get_backlog_allowance() const;
   Duration get_extra_rig_wait() const;
   Subscription* find_subscription(ConnectionId connection);

@@ -16,7 +16,7 @@ int compute_cell_level(const StageRecord& stage) {
 // journal/tile-planning.md has the measurements. Smaller voxels allow coarse fusion.
 double get_relative_cost(int effort_level, int cell_level) {
   constexpr std::array costs = {1.0, 0.9, 0.7, 0.6, 0.15},
-                       small_voxel_costs = {1.0, 0.9, 0.38, 0.25, 0.1};
+                       small_voxel_costs = {1.0, 0.9, 0.45, 0.32, 0.1};
   return (cell_level > 4 ? small_voxel_costs
                          : costs)[std::min<std::size_t>(effort_level, costs.size() - 1)];
 }

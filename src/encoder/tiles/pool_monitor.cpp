@@ -16,18 +16,22 @@ constexpr Duration max_update_interval = 70ms;
 // An encoder that still reports has failed once it has had one of these faults for this long.
 constexpr Duration max_fault_duration = 200ms;
 constexpr Duration max_frame_lag = max_frame_age;
+// A few late rigs miss different frames of each encoder.
+constexpr double min_image_fraction = 0.8;
 // A relay acknowledges each frame, and repeats its request to a spare each second.
 constexpr Duration max_tile_relay_silence = 300ms, max_spare_relay_silence = 1200ms;
 // The time to answer a listing, to encode a first frame, and to connect to the rigs and relays.
-constexpr Duration listing_grace = 400ms, box_grace = 300ms, connection_grace = 2s;
+constexpr Duration listing_grace = 400ms, box_grace = 300ms, connection_grace = 1500ms;
 
 constexpr Duration min_exclusion = 500ms, max_exclusion = 8s;
-// The first frames of a box allocate memory and have no references.
-constexpr int unmeasured_frame_count = 2;
-constexpr int min_cost_sample_count = 3;
+// The first frames of a box have no references. Those of a new listing also allocate memory, which
+// can stall the whole process.
+constexpr int unmeasured_frame_count = 2, cold_frame_count = 15;
+constexpr Duration max_cold_tile_silence = 250ms;
+constexpr int min_cost_sample_count = 5;
 constexpr double cost_smoothing = 0.07;
 // One frame raises the cost by at most cost_smoothing times this ratio.
-constexpr double max_cost_ratio = 4;
+constexpr double max_cost_ratio = 2.5;
 constexpr Duration cost_lifetime = 10s;
 
 template <typename Value>
@@ -42,8 +46,10 @@ void PoolMonitor::record_report(TimePoint now, const NodeName& name, const TileR
   Encoder& encoder = encoders_[name];
   const std::optional<TileFrameReport> previous = std::exchange(encoder.report, report).frame;
   encoder.report_time = now;
-  if (!report.frame || (previous && previous->capture_time == report.frame->capture_time) ||
-      ++encoder.frame_count <= unmeasured_frame_count || report.frame->full_work_duration <= 0us)
+  if (!report.frame || (previous && previous->capture_time == report.frame->capture_time)) return;
+  encoder.cold_frame_count = std::max(encoder.cold_frame_count - 1, 0);
+  if (++encoder.frame_count <= unmeasured_frame_count || encoder.cold_frame_count > 0 ||
+      report.frame->full_work_duration <= 0us)
     return;
   if (report.frame->cell_count < 2 * overhead_cell_count_) return;  // It would measure mainly that.
   double cost_s = to_seconds(report.frame->full_work_duration) /
@@ -68,7 +74,7 @@ void PoolMonitor::update_health(TimePoint now, const TilePlan& plan, ClusterTime
     image_counts.push_back(encoder.report.image_count);
     relay_silences.push_back(-encoder.report.relay_silence);
   }
-  const std::uint32_t usual_image_count = std::max(select_median(image_counts), 1U);
+  const double min_image_count = std::max(min_image_fraction * select_median(image_counts), 1.0);
   const bool has_relays = -select_median(relay_silences) <= max_tile_relay_silence / 2;
 
   for (auto& [name, encoder] : encoders_) {
@@ -80,6 +86,7 @@ void PoolMonitor::update_health(TimePoint now, const TilePlan& plan, ClusterTime
     }
     if (std::exchange(encoder.listed_id, tile->tile_id) != tile->tile_id) {
       encoder.listing_time = now;
+      encoder.cold_frame_count = cold_frame_count;
       encoder.healthy_time = now + connection_grace;
     }
     if (std::exchange(encoder.has_box, tile->box.has_value()) != tile->box.has_value()) {
@@ -88,7 +95,7 @@ void PoolMonitor::update_health(TimePoint now, const TilePlan& plan, ClusterTime
     }
     const TileReport& report = encoder.report;
     const Duration max_relay_silence = tile->box ? max_tile_relay_silence : max_spare_relay_silence;
-    encoder.is_ready = report.tile_id == tile->tile_id && report.image_count >= usual_image_count &&
+    encoder.is_ready = report.tile_id == tile->tile_id && report.image_count >= min_image_count &&
                        (!has_relays || report.relay_silence <= max_relay_silence);
     const bool is_current =
         !tile->box || (report.frame && frame_time <= report.frame->capture_time + max_frame_lag);
@@ -110,9 +117,11 @@ bool PoolMonitor::has_failed(TimePoint now, const TileAssignment& tile) const {
   const Encoder& encoder = encoders_.at(tile.encoder);
   // A node that has just started to monitor the pool needs a handshake first.
   const bool is_due_soon = tile.box && encoder.report_time != TimePoint::min();
+  const Duration max_silence = !is_due_soon                   ? max_spare_silence
+                               : encoder.cold_frame_count > 0 ? max_cold_tile_silence
+                                                              : max_tile_silence;
   const Duration silence = now - std::max(encoder.report_time, responsive_time_);
-  return silence > (is_due_soon ? max_tile_silence : max_spare_silence) ||
-         now > encoder.healthy_time + max_fault_duration ||
+  return silence > max_silence || now > encoder.healthy_time + max_fault_duration ||
          (!encoder.report.is_available &&
           encoder.report_time > encoder.listing_time + listing_grace);
 }
@@ -128,6 +137,10 @@ bool PoolMonitor::is_ready(const TileAssignment& tile) const {
 Duration PoolMonitor::get_listed_duration(TimePoint now, const TileAssignment& tile) const {
   const Encoder& encoder = encoders_.at(tile.encoder);
   return encoder.listed_id == tile.tile_id ? now - encoder.listing_time : 0us;
+}
+
+bool PoolMonitor::is_cold(const TileAssignment& tile) const {
+  return encoders_.at(tile.encoder).cold_frame_count > 0;
 }
 
 bool PoolMonitor::is_excluded(TimePoint now, const NodeName& name) const {

@@ -26,6 +26,8 @@ class PoolMonitor {
   // excluded nor leaving.
   bool is_ready(const TileAssignment& tile) const;
   Duration get_listed_duration(TimePoint now, const TileAssignment& tile) const;
+  // True until it has finished the first frames of its listing.
+  bool is_cold(const TileAssignment& tile) const;
   bool is_excluded(TimePoint now, const NodeName& encoder) const;
   // Higher for a machine whose timers are later, as when its host takes the CPU away.
   int get_stall_grade(const NodeName& encoder) const;
@@ -43,8 +45,9 @@ class PoolMonitor {
     std::uint8_t listed_id = 0;  // 0 while the plan does not list it.
     TimePoint listing_time;
     bool has_box = false, is_ready = false;
-    TimePoint healthy_time;  // When it last had no fault. Later than now during a grace period.
-    int frame_count = 0;     // Since it got a box.
+    TimePoint healthy_time;    // When it last had no fault. Later than now during a grace period.
+    int frame_count = 0;       // Since it got a box.
+    int cold_frame_count = 0;  // Left of the first frames of this listing.
     double cell_cost_s = 0;
     int cost_sample_count = 0;
     TimePoint cost_expiry_time = TimePoint::min();

@@ -107,8 +107,10 @@ std::optional<TiledStageStatus> TileCoordinator::find_stage_status(const StageNa
 
 std::optional<TileWorkerStatus> TileCoordinator::find_worker_status() const {
   if (!worker_) return std::nullopt;
-  return TileWorkerStatus{make_report(update_time_, plans_.at(worker_->get_stage().name)),
-                          worker_->get_max_sample_count()};
+  return TileWorkerStatus{
+      make_report(update_time_, plans_.at(worker_->get_stage().name)),
+      worker_->get_max_sample_count(),
+      worker_->is_calibrating() ? worker_->get_rigs().get_status() : std::vector<RigStatus>()};
 }
 
 void TileCoordinator::handle_connected(TimePoint now, ConnectionId connection,

@@ -21,6 +21,7 @@ struct TiledStageStatus {
 struct TileWorkerStatus {
   TileReport report;
   std::uint32_t max_sample_count = unlimited_sample_count;  // Requested of all rigs together.
+  std::vector<RigStatus> rigs;  // Empty unless this tile calibrates them.
 };
 
 // An encoder's part in dividing stages into tiles (docs/tiles.md).

@@ -24,7 +24,8 @@ constexpr double max_untiled_encoder_count = 1.7;
 // A spare takes the tile of an encoder that has this multiple of the median cost. If a tile that
 // cannot be divided takes that multiple of the target, so does any spare that may be faster.
 constexpr double slow_cost_ratio = 1.8, slow_tile_lateness = 1.3;
-constexpr Duration min_swap_interval = 1s;
+// It must have been so for this long, since the spare starts cold.
+constexpr Duration swap_delay = 700ms;
 
 // A layout's score rises by this fraction for each multiple of the estimated encoders that it uses.
 constexpr double encoder_price = 0.25;
@@ -101,7 +102,8 @@ std::vector<TileAssignment*> TilePlanner::list_ready_spares(TileList& tiles) con
     if (!tile.box && monitor_.is_ready(tile)) spares.push_back(&tile);
   }
   std::ranges::stable_sort(spares, {}, [&](const TileAssignment* tile) {
-    return std::pair(model_.get_cell_cost(tile->encoder), monitor_.get_stall_grade(tile->encoder));
+    return std::tuple(model_.get_cell_cost(tile->encoder), monitor_.is_cold(*tile),
+                      monitor_.get_stall_grade(tile->encoder));
   });
   return spares;
 }
@@ -128,7 +130,6 @@ bool TilePlanner::replace_failed_encoders(TimePoint now, TileList& tiles) {
 bool TilePlanner::replace_slow_encoder(TimePoint now, const LoadModel::Demand& demand,
                                        TileList& tiles) {
   const std::vector<TileAssignment*> spares = list_ready_spares(tiles);
-  if (spares.empty() || now < swap_time_ + min_swap_interval) return false;
   TileAssignment& slowest = *std::ranges::max_element(tiles, {}, [&](const TileAssignment& tile) {
     return tile.box ? model_.get_cell_cost(tile.encoder) : 0;
   });
@@ -137,7 +138,8 @@ bool TilePlanner::replace_slow_encoder(TimePoint now, const LoadModel::Demand& d
                                        count_boxes(tiles) >= demand.max_tile_count &&
                                        model_.predict_lateness({slowest}) > slow_tile_lateness;
   if (cost <= slow_cost_ratio * model_.get_median_cell_cost() && !is_indivisible_and_late)
-    return false;
+    even_speed_time_ = now;
+  if (now < even_speed_time_ + swap_delay) return false;
   const auto spare = std::ranges::find_if(spares, [&](const TileAssignment* tile) {
     return !model_.is_measured(tile->encoder) ||
            slow_tile_lateness * model_.get_cell_cost(tile->encoder) < cost;
@@ -145,7 +147,7 @@ bool TilePlanner::replace_slow_encoder(TimePoint now, const LoadModel::Demand& d
   if (spare == spares.end()) return false;
   std::swap((*spare)->box, slowest.box);
   monitor_.exclude_encoder(now, slowest.encoder);
-  swap_time_ = now;
+  even_speed_time_ = now;
   return true;
 }
 
@@ -217,17 +219,20 @@ TileList TilePlanner::assign_boxes(TileList tiles, std::size_t tile_count) const
 void TilePlanner::recruit_encoders(TimePoint now, const TilePlan& previous, TilePlan& plan) {
   const std::size_t needed_count = plan.needed_encoder_count;
   const std::size_t count = needed_count + 1 + needed_count / tiles_per_spare;
-  const auto is_excluded = [&](const TileAssignment& tile) {
-    return monitor_.is_excluded(now, tile.encoder);
+  // An encoder that is slow to connect may be outside the venue's network.
+  const auto is_usable = [&](const TileAssignment& tile) {
+    return tile.box || monitor_.is_ready(tile) ||
+           (!monitor_.is_excluded(now, tile.encoder) &&
+            monitor_.get_listed_duration(now, tile) < max_start_delay);
   };
-  const auto count_usable = [&] {
-    return plan.tiles.size() - std::ranges::count_if(plan.tiles, is_excluded);
+  const auto count_usable = [&]() -> std::size_t {
+    return std::ranges::count_if(plan.tiles, is_usable);
   };
   // One more is tolerated, so that a noisy demand does not cost handshakes.
   while (count_usable() > count + 1) {
     plan.tiles.erase(std::ranges::max_element(plan.tiles, {}, [&](const TileAssignment& tile) {
-      return std::tuple(!tile.box, !monitor_.is_ready(tile), model_.get_cell_cost(tile.encoder),
-                        monitor_.get_stall_grade(tile.encoder));
+      return std::tuple(!tile.box, is_usable(tile), !monitor_.is_ready(tile),
+                        model_.get_cell_cost(tile.encoder), monitor_.get_stall_grade(tile.encoder));
     }));
   }
   // Leaves room for the boxes, and for a later planner's name.

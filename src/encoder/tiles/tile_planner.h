@@ -51,7 +51,8 @@ class TilePlanner {
   ClusterTime frame_time_;
   TimePoint frame_arrival_time_ = TimePoint::min();
   TimePoint busy_time_;  // When the stage last needed as many tiles as it has.
-  TimePoint move_time_ = TimePoint::min(), swap_time_ = TimePoint::min();
+  TimePoint move_time_ = TimePoint::min();
+  TimePoint even_speed_time_;  // When no tile's encoder was slow.
   TimePoint next_update_time_ = TimePoint::min(), renewal_time_ = TimePoint::min();
   std::size_t layout_attempt_count_ = 0;
   std::uint8_t last_tile_id_ = 0;

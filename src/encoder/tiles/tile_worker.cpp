@@ -18,6 +18,10 @@ constexpr Duration max_frame_gap = 250ms;
 // A pipeline that just keeps up finishes a frame in each interval, however long its queue is. A
 // part of a frame's wait therefore counts as work.
 constexpr int wait_divisor = 4;
+// In frame intervals: the age of the oldest unfinished frame above which the next one has the
+// effort of reduced_level, which omits the finest voxels.
+constexpr double max_pending_frame_count = 1.5;
+constexpr int reduced_level = 2;
 // With this fraction of the cells that overloaded it, the encoder returns to its full effort.
 constexpr double relieved_cell_fraction = 0.75;
 
@@ -106,15 +110,23 @@ void TileWorker::submit_frame(TimePoint now, CapturedFrame frame) {
   FrameParameters parameters =
       effort_controller_.start_frame(now, frame, max_layer_count, rigs_.get_socket_delay());
   parameters.tile = tile;
+  // A queue would delay the whole frame for every viewer, so the frames behind it are cheaper.
+  int level = effort_controller_.get_level();
+  if (level < reduced_level &&
+      to_seconds(effort_controller_.get_pipeline_delay(now)) * stage_.frame_rate_hz >
+          max_pending_frame_count) {
+    level = reduced_level;
+    parameters.layer_limit =
+        std::min(parameters.layer_limit, max_coarse_layer_count - (cell_level_ > 4 ? 0 : 2));
+  }
   // Coarse fusion saves enough to afford the delta forms.
-  if (parameters.layer_limit == max_coarse_layer_count && cell_level_ > 4)
-    parameters.key_only = false;
+  if (level == reduced_level && cell_level_ > 4) parameters.key_only = false;
   std::erase_if(started_frames_, [&](const auto& entry) {
     return now - entry.second.start_time > 2 * max_frame_age;
   });
   const bool is_fused = parameters.layer_limit > max_unfused_layer_count;
-  started_frames_[frame.capture_time] = {
-      now, is_fused ? 1 / get_relative_cost(effort_controller_.get_level(), cell_level_) : 0};
+  started_frames_[frame.capture_time] = {now,
+                                         is_fused ? 1 / get_relative_cost(level, cell_level_) : 0};
   // Several encoders that correct the rigs from different parts of the stage would compete.
   for (ImageCalibration& calibration : frame.calibrations)
     calibration.is_comparable &= is_calibrating_;
@@ -141,12 +153,15 @@ bool TileWorker::record_layer(TimePoint now, const EncodedLayer& layer) {
   if (frame.full_effort_factor > 0) fused_finish_time_ = now;
   if (!get_publishing_start_time(now)) publishing_start_time_ = now;
   finish_time_ = now;
+  std::uint32_t point_count = 0;
+  for (const EncodedSlice& slice : layer.slices) point_count += slice.point_count;
   last_frame_ = {
       .capture_time = capture_time,
       .age = timebase_.get_cluster_time(now) - capture_time,
       .duration = now - frame.start_time,
       .full_work_duration = from_seconds(to_seconds(work_duration) * frame.full_effort_factor),
       .cell_count = frame.cell_count,
+      .point_count = point_count,
       .is_complete = layer.layer_count == layer.full_layer_count};
   restore_effort(frame.cell_count);
   started_frames_.erase(entry);

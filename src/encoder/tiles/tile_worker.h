@@ -31,6 +31,8 @@ class TileWorker {
   void update_rigs(TimePoint now);
 
   const StageRecord& get_stage() const { return stage_; }
+  // The first tile of a plan corrects the rigs, since the base encoders get too few samples.
+  bool is_calibrating() const { return is_calibrating_; }
   TileId get_tile_id() const { return tile_id_; }
   // Returns when the current sequence of frames began, or nothing for a spare.
   std::optional<TimePoint> get_publishing_start_time(TimePoint now) const;

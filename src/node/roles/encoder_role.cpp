@@ -48,10 +48,9 @@ std::string_view describe_rig_health(const RigStatus& rig, RigDefect defect) {
   return defect == RigDefect::Empty ? "empty" : get_rig_health_name(RigHealth::Misaligned);
 }
 
-Json describe_encoder_stage(const EncoderStageStatus& stage, const CapturePipelineStatus& pipeline,
-                            CalibrationStatus calibration) {
+Json describe_rigs(const std::vector<RigStatus>& statuses, CalibrationStatus calibration) {
   Json rigs = Json::array();
-  for (const RigStatus& rig : stage.rigs) {
+  for (const RigStatus& rig : statuses) {
     const std::string_view health = describe_rig_health(rig, calibration.rigs[rig.name].defect);
     rigs.push_back({{"name", rig.name},
                     {"health", health},
@@ -62,6 +61,11 @@ Json describe_encoder_stage(const EncoderStageStatus& stage, const CapturePipeli
     if (const auto distance_m = calibration.rigs[rig.name].surface_distance_m)
       rigs.back()["surface_distance_meters"] = *distance_m;
   }
+  return rigs;
+}
+
+Json describe_encoder_stage(const EncoderStageStatus& stage, const CapturePipelineStatus& pipeline,
+                            const CalibrationStatus& calibration) {
   Json description = {
       {"name", stage.name},
       {"state", stage.state.state},
@@ -69,7 +73,7 @@ Json describe_encoder_stage(const EncoderStageStatus& stage, const CapturePipeli
       {"is_streaming", stage.is_streaming},
       {"is_live", stage.state.state == StageState::Live},
       {"subscriber_count", stage.subscribers.size()},
-      {"rigs", rigs},
+      {"rigs", describe_rigs(stage.rigs, calibration)},
       {"is_calibrating", calibration.is_converging},
       {"error", pipeline.error},
       {"sample_count", pipeline.sample_count},
@@ -122,6 +126,12 @@ bool has_large_stage(const Membership& membership) {
   });
 }
 
+// A machine with few cores runs only a tile of a large stage, which must start without page faults.
+bool has_shared_heap(const Membership& membership) {
+  constexpr int max_core_count = 8;
+  return !has_large_stage(membership) || count_available_cores() <= max_core_count;
+}
+
 class EncoderRole {
  public:
   explicit EncoderRole(RoleHost& host)
@@ -141,7 +151,10 @@ class EncoderRole {
             [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
 
   void run_node() {
-    background_worker_.post_job(prefault_heap);
+    const Membership& membership = host_.get_membership();
+    const bool may_run_large_tile = has_large_stage(membership) && has_shared_heap(membership);
+    background_worker_.post_job(
+        std::bind_front(prefault_heap, may_run_large_tile ? tile_heap_size : stage_heap_size));
     process_.get_network().add_route(
         preview_route, {Role::Operator},
         [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
@@ -202,6 +215,11 @@ class EncoderRole {
       const auto pipeline = find_pipeline(status.tile->report.stage);
       tiles.push_back(
           describe_tile(*status.tile, pipeline ? pipeline->get_status() : CapturePipelineStatus()));
+      if (pipeline && !status.tile->rigs.empty()) {
+        const CalibrationStatus calibration = pipeline->get_calibration_worker().get_status();
+        tiles.back()["rigs"] = describe_rigs(status.tile->rigs, calibration);
+        tiles.back()["is_calibrating"] = calibration.is_converging;
+      }
     }
     return {{"stages", stages},
             {"tiles", tiles},
@@ -240,7 +258,7 @@ class EncoderRole {
 }  // namespace
 
 Status run_encoder_role(RoleHost& host) {
-  configure_heap(/*is_shared=*/!has_large_stage(host.get_membership()));
+  configure_heap(has_shared_heap(host.get_membership()));
   EncoderRole(host).run_node();
   return {};
 }

@@ -16,9 +16,12 @@ void add_quantiles(const std::string& prefix, const DurationQuantiles& quantiles
 
 Json describe_tiled_stage(const TiledStageStatus& stage) {
   Json tiles = Json::array();
+  std::size_t point_count = 0;
   for (const auto& [name, times] : stage.times.tiles) {
+    point_count += times.frame.point_count;
     tiles.push_back({{"name", name},
-                     {"cell_count", times.frame.cell_count},
+                     {"point_count", times.frame.point_count},
+                     {"effort_level", stage.plan.find_tile(name)->min_effort_level},
                      {"last_image_age_seconds", to_seconds(times.frame.age - times.frame.duration)},
                      {"last_layer_age_seconds", to_seconds(times.frame.age)},
                      {"frames_total", times.frame_count},
@@ -26,13 +29,13 @@ Json describe_tiled_stage(const TiledStageStatus& stage) {
                      {"slowest_frames_total", times.last_frame_count}});
     add_quantiles("encode", times.duration, tiles.back());
   }
-  const std::size_t tile_count = std::ranges::count_if(
-      stage.plan.tiles, [](const TileAssignment& tile) { return tile.box.has_value(); });
+  const std::size_t tile_count = count_boxes(stage.plan.tiles);
   Json description = {{"tiles", tiles},
                       {"planner", stage.plan.planner},
                       {"tile_count", tile_count},
                       {"needed_tile_count", stage.plan.needed_encoder_count},
                       {"spare_count", stage.plan.tiles.size() - tile_count}};
+  if (tile_count > 0) description["point_count"] = point_count;
   add_quantiles("half_of_tiles", stage.times.half, description);
   add_quantiles("most_tiles", stage.times.most, description);
   add_quantiles("all_tiles", stage.times.all, description);

@@ -56,13 +56,12 @@ class CatalogPipeline : public StagePipeline {
           stage_index_, frame_index,
           SimulatedTile{{stream_id_, frame.capture_time}, job.tile->slices});
     }
-    const std::size_t received_count =
-        cores_ ? std::min(job.sample_count, get_max_sample_count()) : 0;
+    const std::size_t max_sample_count =
+        job.layer_count == 1 ? get_max_sample_count() : unlimited_sample_count;
+    const std::size_t received_count = cores_ ? std::min(job.sample_count, max_sample_count) : 0;
     node_.machine.charge_operation(CpuOperation::SampleReceived, received_count);
-    if (parameters.key_only) {
-      job.sample_count = std::min(job.sample_count, get_max_sample_count() + overhead_sample_count);
-      if (job.layer_count == 1 && !base_jobs_.empty()) base_jobs_.resize(1);
-    }
+    job.sample_count = std::min(job.sample_count, max_sample_count + overhead_sample_count);
+    if (parameters.key_only && job.layer_count == 1 && !base_jobs_.empty()) base_jobs_.resize(1);
     newest_capture_time_ = frame.capture_time;
     base_jobs_.push_back(job);
     if (base_jobs_.size() == 1) start_base_job();
