@@ -104,6 +104,10 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [viewer-failover](viewer-failover.md) | Distinguishing a failed relay from a congested link |
 | [embeddable-player](embeddable-player.md) | One module that works from any origin |
 | [viewer-threads](viewer-threads.md) | Which thread runs the display gate |
+| [viewing-records](viewing-records.md) | Where the record of each viewing is kept, and who counts its good seconds |
+| [rate-cap](rate-cap.md) | Capping a viewer's rate, and capacity at a stage's real rate |
+| [http-api](http-api.md) | The API's server, tokens and paths |
+| [cues](cues.md) | Cues in a trailer of the base layer, and the gates for off-air ones |
 
 ## Verification
 

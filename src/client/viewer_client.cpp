@@ -408,16 +408,27 @@ void ViewerClient::update_state(TimePoint now) {
     state = now - *last_playout_time_ < interruption_threshold ? ViewerState::Playing
                                                                : ViewerState::Interrupted;
   }
-  good_seconds_.set_frames_expected(now,
-                                    is_live() && statistics_.admission_time &&
-                                        (primary ? primary->get_status().is_media_allowed
-                                                 : statistics_.stage_state == StageState::Live));
   statistics_.is_late =
       (state == ViewerState::Connecting || state == ViewerState::Interrupted) &&
       now < late_arrival_time_ + lateness_report_delay &&
       now > std::max(timely_arrival_time_, *statistics_.admission_time) + lateness_report_delay;
   update_time_shift(now);
+  good_seconds_.set_frames_expected(now, are_frames_expected());
   if (statistics_.is_late) send_playback_report(now);
+}
+
+bool ViewerClient::are_frames_expected() const {
+  if (!statistics_.admission_time) return false;
+  if (!is_live()) {
+    // At the end of the recording, the viewer waits for the show.
+    constexpr Duration min_recorded_lead = 2s;
+    return statistics_.state == ViewerState::Playing ||
+           (statistics_.state == ViewerState::Buffering &&
+            statistics_.position + min_recorded_lead < statistics_.recorded_duration);
+  }
+  const RelaySession* primary = reconciler_.get_primary();
+  return primary ? primary->get_status().is_media_allowed
+                 : statistics_.stage_state == StageState::Live;
 }
 
 void ViewerClient::send_viewer_report(TimePoint now) {

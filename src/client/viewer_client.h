@@ -134,6 +134,7 @@ class ViewerClient : public ConnectionHandler {
   void send_playback_report(TimePoint now);
   void update_sessions(TimePoint now);
   void update_state(TimePoint now);
+  bool are_frames_expected() const;
   void send_viewer_report(TimePoint now);
   void record_playback(TimePoint now, const ScheduledFrame& frame);
   // Calls visit with the MediaReceiver of the primary and of each trial.

@@ -23,6 +23,7 @@ void ViewerClient::set_paused(TimePoint now, bool is_paused) {
 
 void ViewerClient::start_seek(TimePoint now, const SeekTarget& target, bool shows_picture) {
   ++statistics_.seek_count;
+  good_seconds_.stop_counting();
   const bool was_live = is_live();
   time_shift_.get_player().seek_to(now, target, shows_picture);
   if (!was_live) return;
@@ -35,6 +36,7 @@ void ViewerClient::start_seek(TimePoint now, const SeekTarget& target, bool show
 void ViewerClient::return_to_live(TimePoint now) {
   if (is_live() || options_.part_reader != nullptr) return;
   ++statistics_.seek_count;
+  good_seconds_.stop_counting();
   time_shift_.get_player().stop_playback();
   reconciler_.set_time_shifted(now, false);
   update_sessions(now);
@@ -76,6 +78,10 @@ std::optional<ScheduledFrame> ViewerClient::finish_recorded_decode(TimePoint now
   if (!has_succeeded) return std::nullopt;
   statistics_.decode_duration = duration;
   frame.local_capture_time = frame.playout_time;
+  if (frame.seek_count == statistics_.seek_count) {
+    good_seconds_.add_frame(now, {std::max(now, frame.playout_time), 0us, frame.layer_count,
+                                  statistics_.full_layer_count});
+  }
   return frame;
 }
 

@@ -84,6 +84,8 @@ struct FrameParameters {
   // If set, the frame has only the voxels in this box. To leave no seam, it needs those in the
   // cells around the box too. Requires a cell_level other than 0.
   std::optional<Tile> tile = {};
+  // The base layer leaves this much of its cap free, but has at least min_base_layer_cap.
+  std::size_t reserved_base_layer_size = 0;
 };
 
 // Encodes the frames of one stream. The delta forms of a frame refer to the frame encoded before

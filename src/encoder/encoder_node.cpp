@@ -351,8 +351,9 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
   const ClusterTime cluster_now = timebase_.get_cluster_time(now);
   timing_log_.record_match(cluster_now, stage.record.name, frame.capture_time,
                            cluster_now - (now - frame.send_time) - frame.capture_time);
-  std::ignore = stage.cues.start_frame(publisher_.get_stage_state(stage.record.name),
-                                       stage.record.frame_rate_hz, parameters.capture_time);
+  parameters.reserved_base_layer_size =
+      stage.cues.start_frame(publisher_.get_stage_state(stage.record.name),
+                             stage.record.frame_rate_hz, parameters.capture_time);
   stage.pipeline->submit_frame(std::move(frame), parameters);
 }
 

@@ -74,10 +74,11 @@ std::string format_audience(const Json& show) {
 std::string format_show(const Json& show) {
   static constexpr std::string_view row_format = "{:<16} {:>9} {}\n";
   std::string text = fmt::format(
-      "Show {} on stage {}, {} to {} UTC\n{} tickets, up to {} viewers at once, {:.3f} GB\n\n",
+      "Show {} on stage {}, {} to {} UTC\n{} tickets, up to {} viewers at once, {:.3f} GB; {} "
+      "viewers were never admitted\n\n",
       show["show_id"].dump(), get_text(show, "stage"), format_time(show, "start_time"),
       format_time(show, "end_time"), show["ticket_count"].dump(), show["peak_viewer_count"].dump(),
-      show.value("sent_gigabytes", 0.0));
+      show.value("sent_gigabytes", 0.0), show["refused_viewer_count"].dump());
   text += fmt::format(row_format, "REGION", "VIEWINGS", format_usage_heading());
   for (const Json& region : show["regions"]) {
     text += fmt::format(row_format, get_text(region, "region"), region["viewing_count"].dump(),

@@ -23,8 +23,12 @@ enum class ViewingEnd : std::uint8_t {
   TicketExpired = 5,
   TicketRevoked = 6,
   TicketInUse = 7,
+  // The first relay that the viewer asked has not admitted it.
+  RefusedAsFull = 8,
+  RefusedAsTooFar = 9,
 };
-constexpr ViewingEnd get_max_value(ViewingEnd) { return ViewingEnd::TicketInUse; }
+constexpr ViewingEnd get_max_value(ViewingEnd) { return ViewingEnd::RefusedAsTooFar; }
+constexpr bool is_refusal(ViewingEnd end) { return end >= ViewingEnd::RefusedAsFull; }
 
 struct ShowKey {
   StageName stage;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <iterator>
 #include <map>
 #include <variant>
 
@@ -20,17 +21,19 @@ using Records = std::span<const ViewingRecord>;
 // A failed relay's record ends this much before the next relay's starts, at most.
 constexpr Duration max_failover_gap = 5s;
 constexpr std::int64_t max_audience_sample_count = 360;
-constexpr std::array<std::string_view, 8> end_names = {
-    "none",       "left",           "silent",         "moved",
-    "show_ended", "ticket_expired", "ticket_revoked", "ticket_in_use"};
+constexpr std::array<std::string_view, 10> end_names = {
+    "none",           "left",           "silent",        "moved",        "show_ended",
+    "ticket_expired", "ticket_revoked", "ticket_in_use", "refused_full", "refused_too_far"};
 
 struct Usage {
   std::uint64_t sent_size = 0;
   PlaybackTotals playback;
+  std::uint64_t live_frame_count = 0;  // Only these have an age.
 
   void add_record(const ViewingRecord& record) {
     sent_size += record.sent_size;
     playback.add_totals(record.playback);
+    if (!record.is_time_shifted) live_frame_count += record.playback.frame_count;
   }
 };
 
@@ -70,7 +73,7 @@ void add_usage_fields(Fields& fields, const Usage& usage) {
        {"longest_freeze_seconds", divide_counts(playback.longest_freeze_ms, 1000, 1e3)},
        {"mean_layer_count", divide_counts(playback.layer_sum, playback.frame_count, 1e2)},
        {"mean_full_layer_count", divide_counts(playback.full_layer_sum, playback.frame_count, 1e2)},
-       {"mean_age_ms", divide_counts(playback.age_sum_ms, playback.frame_count, 1e1)},
+       {"mean_age_ms", divide_counts(playback.age_sum_ms, usage.live_frame_count, 1e1)},
        {"mean_mbps",
         divide_counts(8 * usage.sent_size, 1'000'000 * playback.watched_second_count, 1e3)}});
 }
@@ -111,9 +114,10 @@ std::vector<Records> split_viewings(Records records) {
 ViewingEnd find_viewing_end(Records viewing) {
   return std::ranges::max(viewing, {},
                           [](const ViewingRecord& record) {
-                            const bool is_denial = record.end >= ViewingEnd::TicketExpired;
-                            return std::pair(
-                                record.end != ViewingEnd::Moved,
+                            const bool is_denial =
+                                record.end >= ViewingEnd::TicketExpired && !is_refusal(record.end);
+                            return std::tuple(
+                                !is_refusal(record.end), record.end != ViewingEnd::Moved,
                                 record.end_time + (is_denial ? max_failover_gap : 0us));
                           })
       .end;
@@ -234,6 +238,12 @@ void merge_records(std::vector<ViewingRecord>& records) {
   std::ranges::stable_sort(order, {}, get_record_key);
   std::vector<ViewingRecord> merged;
   for (ViewingRecord* record : order) {
+    // Another relay has admitted the viewer at once.
+    while (!merged.empty() && is_refusal(merged.back().end) && !is_refusal(record->end) &&
+           get_viewing_key(merged.back()) == get_viewing_key(*record) &&
+           record->start_time < merged.back().end_time + max_failover_gap) {
+      merged.pop_back();
+    }
     if (merged.empty() || get_record_key(&merged.back()) != get_record_key(record)) {
       merged.push_back(std::move(*record));
     } else if (record->version > merged.back().version) {
@@ -304,7 +314,10 @@ Json describe_viewings(Records records, const std::vector<StoredShow>& shows) {
   return descriptions;
 }
 
-Json summarize_show(const StoredShow& show, Records records) {
+Json summarize_show(const StoredShow& show, Records all_records) {
+  std::vector<ViewingRecord> records;
+  std::ranges::remove_copy_if(all_records, std::back_inserter(records),
+                              [](const ViewingRecord& record) { return is_refusal(record.end); });
   const std::vector<Records> viewings = split_viewings(records);
   std::uint64_t ticket_count = 0;
   for (const ViewingRecord& record : records) {
@@ -316,6 +329,7 @@ Json summarize_show(const StoredShow& show, Records records) {
                       {"viewing_count", std::uint64_t{viewings.size()}},
                       {"sent_gigabytes", divide_counts(usage.sent_size, 1'000'000'000, 1e6)}},
                      usage);
+  summary["refused_viewer_count"] = split_viewings(all_records).size() - viewings.size();
   summary.update(describe_show(show));
   summary["regions"] = describe_regions(viewings);
   add_audience(summary, viewings);

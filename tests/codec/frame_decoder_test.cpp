@@ -54,6 +54,23 @@ TEST(FrameDecoderTest, CuesChangeNeitherThePointsNorTheNextFramesReference) {
   }
 }
 
+TEST(FrameDecoderTest, ABaseLayerLeavesRoomForCuesWithinItsCap) {
+  std::vector<Voxel> voxels = make_sheet(400);
+  Random random(1);
+  add_random_voxels(3000, 400, random, voxels);
+  const auto encode_base_layer = [&](std::size_t reserved_size) {
+    FrameEncoder encoder({.max_base_layer_size = 1500});
+    const FrameLayers layers = encode_frame(
+        encoder, voxels, {.layer_limit = 1, .reserved_base_layer_size = reserved_size});
+    FrameDecoder decoder;
+    EXPECT_FALSE(decode_frame(decoder, make_frame_units(layers, Form::Key)).empty());
+    return layers[0]->slices[0].key_payload.size();
+  };
+  EXPECT_GT(encode_base_layer(0), 900U);
+  EXPECT_LE(encode_base_layer(600), 900U);
+  EXPECT_LE(encode_base_layer(2000), min_base_layer_cap);
+}
+
 TEST(FrameDecoderTest, AnyValidMixEqualsTheKeyForms) {
   for (int seed = 0; seed < 8; ++seed) {
     SCOPED_TRACE(seed);

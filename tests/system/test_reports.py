@@ -99,3 +99,15 @@ def test_an_outage_and_a_revocation_are_on_record_after_a_restart(new_cluster: L
     viewing = wait_for_viewing(cluster, "order-4711", lambda viewing: viewing["end_cause"] == "ticket_revoked")
     assert viewing["watched_seconds"] >= viewing["good_seconds"] + 2
     assert read_report(cluster, "ticket", "order-4712")["viewings"] == []
+
+
+def test_a_viewing_after_the_show_belongs_to_that_show(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.start_nodes(*SCENE)
+    cluster.watch_stage(duration_s=8)
+    cluster.run_command("stage", "ended", "main")
+    cluster.watch_stage("--from", 0, "--ticket", sign_ticket(cluster, jti="tomorrow"), duration_s=6)
+    viewing = wait_for_viewing(cluster, "tomorrow", lambda viewing: viewing["end_cause"] == "left")
+    assert all(session["is_time_shifted"] for session in viewing["sessions"])
+    assert viewing["watched_seconds"] >= 1 and viewing["sent_bytes"] > 50_000 and viewing["mean_age_ms"] is None
+    assert [show["show_id"] for show in read_report(cluster, "list")["shows"]] == [viewing["show_id"]]

@@ -79,6 +79,23 @@ TEST(ViewingReportTest, TheNextDaysViewersCountButDoNotStretchTheAudiencePlot) {
   EXPECT_EQ(summary["audience"].size(), 11U);
 }
 
+TEST(ViewingReportTest, ARefusalCountsOnlyUntilAnAdmission) {
+  std::vector records = {make_record(1, "redirected", 0s, 0s), make_record(2, "redirected", 1s, 9s),
+                         make_record(3, "waited", 0s, 0s), make_record(4, "waited", 20s, 30s),
+                         make_record(5, "never", 0s, 0s)};
+  for (const int index : {0, 2, 4}) records[index].end = ViewingEnd::RefusedAsFull;
+  merge_records(records);
+  const Json viewings = describe_viewings(records, {show});
+  EXPECT_EQ(viewings[0]["end_cause"], "refused_full");
+  EXPECT_EQ(viewings[1]["sessions"][0]["end_cause"], "refused_full");
+  EXPECT_EQ(viewings[1]["end_cause"], "none");
+  EXPECT_EQ(viewings[2]["sessions"].size(), 1U);
+  const Json summary = summarize_show(show, records);
+  EXPECT_EQ(summary["ticket_count"], 2);
+  EXPECT_EQ(summary["refused_viewer_count"], 1);
+  EXPECT_EQ(summary["peak_viewer_count"], 1);
+}
+
 TEST(ViewingReportTest, AnyIdWithinAShowSelectsIt) {
   const StoredShow first{{"main", ClusterTime()}, show_time - 2h, show_time - 1h};
   const StoredShow side{{"side", show_time + 5s}, show_time + 6s, show_time + 9s};

@@ -34,6 +34,7 @@ interface ShowReport extends Show, Usage, Completeness {
   ticket_count: number;
   viewing_count: number;
   peak_viewer_count: number;
+  refused_viewer_count: number;
   audience: { time: string; viewer_count: number }[];
   regions: (Usage & { region: string; viewing_count: number })[];
 }
@@ -77,7 +78,7 @@ function renderShow(show: ShowReport): Content[] {
     index,
     count,
   ]);
-  const title = `${formatNumber(show.ticket_count, 0)} tickets · viewers from ${formatTime(show.start_time)} to ${formatTime(show.end_time)} · peak ${formatNumber(show.peak_viewer_count, 0)}`;
+  const title = `${formatNumber(show.ticket_count, 0)} tickets · viewers from ${formatTime(show.start_time)} to ${formatTime(show.end_time)} · peak ${formatNumber(show.peak_viewer_count, 0)} · ${formatNumber(show.refused_viewer_count, 0)} never admitted`;
   return [
     createElement("h3", [title]),
     createElement("div", [renderLine(points, 0, Math.max(points.length - 1, 1))], "plots"),
@@ -94,7 +95,7 @@ function renderTicket({ ticket_id: id, viewings }: TicketReport): Content[] {
       formatTime(viewing.end_time),
       [...new Set(viewing.sessions.map(({ relay }) => relay))].join(", "),
       ...renderUsage(viewing),
-      viewing.end_cause.replace("_", " "),
+      viewing.end_cause.replaceAll("_", " "),
     ]);
   if (rows.length === 0) return [createElement("p", [`No viewing of “${id}” is recorded.`])];
   const part = rows.length < viewings.length ? `, the last ${rows.length}` : "";

@@ -39,7 +39,9 @@ bool BaseLayerEncoder::fit_colors(SourceRegion& trunk, int level, TrackHeader st
     payload.resize(geometry_size);
     track_encoder_.encode_track({coarsen(steps.luma_step_code), coarsen(steps.chroma_step_code)},
                                 slice);
-    if (payload.size() <= (coarseness_ < max_target_coarseness ? target_size_ : max_size_))
+    if (payload.size() <= (coarseness_ < max_target_coarseness
+                               ? std::min<double>(target_size_, max_size_)
+                               : max_size_))
       return true;
     if (coarseness_ >= max_coarseness) return payload.size() <= max_size_;
   }

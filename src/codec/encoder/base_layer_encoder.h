@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "codec/encoder/ladder_plan.h"
 #include "codec/encoder/source_region.h"
 #include "codec/encoder/track_encoder.h"
@@ -11,10 +13,14 @@ namespace voxcast::codec {
 class BaseLayerEncoder {
  public:
   explicit BaseLayerEncoder(const FrameEncoderOptions& options)
-      : max_size_(options.max_base_layer_size),
-        target_size_(max_size_ * std::min(options.base_layer_target_fraction, 1.0)),
+      : cap_(options.max_base_layer_size),
+        max_size_(cap_),
+        target_size_(cap_ * std::min(options.base_layer_target_fraction, 1.0)),
         track_encoder_(options.context_counts) {}
 
+  void set_reserved_size(std::size_t size) {
+    max_size_ = std::max(cap_ - std::min(size, cap_), min_base_layer_cap);
+  }
   // trunk is loaded down to the cells of plan. Appends to the key form, leaves the decoded colors
   // in the tree, and returns their level.
   int encode_layer(SourceRegion& trunk, int root_level, const LayerPlan& plan, EncodedSlice& slice);
@@ -25,7 +31,7 @@ class BaseLayerEncoder {
  private:
   bool fit_colors(SourceRegion& trunk, int level, TrackHeader steps, EncodedSlice& slice);
 
-  std::size_t max_size_;
+  std::size_t cap_, max_size_;
   double target_size_;
   TrackEncoder track_encoder_;
   int coarseness_ = 0;  // Added to the step codes of the last frame.

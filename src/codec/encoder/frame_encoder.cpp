@@ -159,6 +159,7 @@ class FrameEncoder::Implementation {
     EncodedSlice& slice = layer.slices[0];
     slice.key_payload.resize(sizeof(Checksum));
     write_frame_header(header_, ByteWriter(slice.key_payload));
+    base_encoder_.set_reserved_size(parameters.reserved_base_layer_size);
     const int level = frame.base_level =
         base_encoder_.encode_layer(frame.trunk, header_.root_level, frame.plans[0], slice);
     frame.base_step_code = frame.plans[0].steps.luma_step_code + base_encoder_.get_coarseness();

@@ -155,8 +155,10 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
     ++report_.sessions.unauthorized_count;
     transport_.send_bytes(session.connection, *refusal);
   } else if (auto request = parse_message<JoinRequest>(message)) {
+    const bool is_first_request = request->allows_redirect;
     request->allows_redirect &= directory_.count_local_relays() > 0;
     handle_join(now, session, *request);
+    if (is_first_request) viewings_.add_first_answer(now, session, request->stage);
   } else if (!session.access.grant) {
     return;
   } else if (const auto ping = parse_message<ClockPing>(message)) {

@@ -77,6 +77,24 @@ void ViewingRecorder::add_standby_denial(TimePoint now, const ViewerSession& ses
   records.back().end = get_viewing_end(session, SessionEnd::Closed);
 }
 
+void ViewingRecorder::add_first_answer(TimePoint now, const ViewerSession& session,
+                                       const StageName& stage_name) {
+  if (!handle_snapshot_ || !session.refusal || is_permanent_refusal(*session.refusal) ||
+      !session.access.grant || session.is_active())
+    return;
+  const auto stage = std::ranges::find_if(configuration_.stages, [&](const ShardStage& other) {
+    return (stage_name.empty() || other.name == stage_name) &&
+           other.state.state != StageState::Ended &&
+           session.access.grant->ticket.allows_stage(other.name);
+  });
+  if (stage == configuration_.stages.end()) return;
+  Viewer& viewer = viewers_[session.connection];
+  if (std::exchange(viewer.has_refusal, true)) return;
+  viewer.records.push_back(make_record(now, session, *stage));
+  viewer.records.back().end = session.refusal == JoinResult::TooFar ? ViewingEnd::RefusedAsTooFar
+                                                                    : ViewingEnd::RefusedAsFull;
+}
+
 void ViewingRecorder::add_summary(TimePoint now, const ViewerSession& session,
                                   const PlaybackSummary& summary) {
   const auto entry = viewers_.find(session.connection);
@@ -151,7 +169,7 @@ void ViewingRecorder::update_records(TimePoint now, const ViewerSession& session
   const bool has_show = stage != configuration_.stages.end() &&
                         (stage->state.state != StageState::Ended || session.is_time_shifted);
   const auto is_current = [&](const ViewingRecord& record) {
-    return has_show && record.show.stage == stage->name &&
+    return has_show && !is_refusal(record.end) && record.show.stage == stage->name &&
            record.show.boundary_time == get_boundary_time(*stage) &&
            record.is_time_shifted == session.is_time_shifted;
   };

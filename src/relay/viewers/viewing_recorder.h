@@ -27,6 +27,9 @@ class ViewingRecorder {
   void end_viewing(TimePoint now, const ViewerSession& session, ViewingEnd end);
   // Call once a standby session has its denial, which its viewer may act on before the others'.
   void add_standby_denial(TimePoint now, const ViewerSession& session, const ShardStage& stage);
+  // Call after answering the first request of a viewer's run. Its retries are not recorded, since a
+  // refused crowd would multiply the records.
+  void add_first_answer(TimePoint now, const ViewerSession& session, const StageName& stage_name);
   void add_summary(TimePoint now, const ViewerSession& session, const PlaybackSummary& summary);
   // Call at least every 100 ms. All shards of a relay take their snapshots at the same time, and at
   // once while the relay drains.
@@ -39,6 +42,7 @@ class ViewingRecorder {
     std::vector<ViewingRecord> records;
     std::uint64_t counted_size = 0;  // Of the sender's sent_size.
     std::uint64_t counted_part_size = 0;
+    bool has_refusal = false;
     PlaybackSummary counted_summary;
     std::uint64_t watched_second_count = 0;  // Of all epochs.
 

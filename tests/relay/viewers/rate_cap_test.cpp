@@ -53,6 +53,17 @@ TEST_F(RateCapTest, ATicketsCapSurvivesAFailover) {
   EXPECT_NEAR(measure_mbps("relay-1"), 4, 1);
 }
 
+TEST_F(RateCapTest, RepairsCountTowardTheCap) {
+  network.should_drop = [random = Random(1)](const NodeRecord&, const NodeRecord& destination,
+                                             ByteSpan message) mutable {
+    return destination.role == Role::Viewer && is_media_message(get_message_type(message)) &&
+           random.draw_bernoulli(0.04);
+  };
+  fine_layer_size = 3000;
+  join_with_cap(4000);
+  EXPECT_NEAR(measure_mbps(), 3, 1);
+}
+
 TEST_F(RateCapTest, NoCapCostsABaseLayer) {
   const TestViewer& viewer = join_with_cap(1);
   EXPECT_LT(measure_mbps(), 0.3);

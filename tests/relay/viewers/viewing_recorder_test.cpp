@@ -111,6 +111,23 @@ TEST_F(ViewingRecorderTest, ATimeShiftedViewerOfAnEndedStageCountsForItsLastShow
   EXPECT_EQ(records.at(1).show.boundary_time, show_time);
 }
 
+TEST_F(ViewingRecorderTest, OnlyTheFirstRefusalOfAViewerIsRecorded) {
+  admission.max_viewer_count = 2;
+  start_node("relay-0");
+  network.run_for(3s);
+  add_viewer("relay-0");
+  const std::string ticket = issue_ticket();
+  TestViewer& viewer = connect_peer("relay-0");
+  for (int index = 0; index < 2; ++index)
+    EXPECT_EQ(request_join(viewer, {.allows_redirect = true, .ticket = ticket}), JoinResult::Full);
+  EXPECT_EQ(request_join(connect_peer("relay-0"), {.ticket = ticket}), JoinResult::Full);
+  request_join(connect_peer("relay-0"), {.allows_redirect = true, .ticket = "forged"});
+  wait_for_snapshot();
+  ASSERT_EQ(records.size(), 2U);
+  EXPECT_EQ(records.at(2).ticket_id, ticket);
+  EXPECT_EQ(records.at(2).end, ViewingEnd::RefusedAsFull);
+}
+
 TEST_F(ViewingRecorderTest, RapidSwitchesMakeFewRecordsAndLoseNoByte) {
   TestViewer& viewer = add_viewer("relay-0");
   for (int index = 0; index < 60; ++index) {
