@@ -185,7 +185,7 @@ def test_the_tiles_of_a_venue_behind_nat_reach_viewers_and_the_archive(network, 
 
     # No single thread encodes this scene at 30 fps.
     monkeypatch.setitem(MACHINES, "standby", [f"encoder-{number}" for number in range(2, 7)])
-    config = format_config().replace("points_per_frame = 10000", "points_per_frame = 400000")
+    config = format_config().replace("points_per_frame = 10000", "points_per_frame = 300000\nperformer_count = 6")
     distribute_files(tmp_path, config.replace("role = 'encoder'", "role = 'encoder'\nthread_count = 1"))
     install_venue_firewall()
     deployment = Deployment(tmp_path)
