@@ -18,7 +18,7 @@ include(cmake/targets.cmake)
 # In dependency order: a module includes headers only from the modules before it.
 set(VOXCAST_MODULES
     core codec scene calibration fusion runtime audio formats security transport protocol cluster control
-    timing viewing delivery timeshift backbone relay rig encoder archive client config node realsense operator replay sdk
+    timing viewing delivery timeshift backbone relay rig encoder archive client config node realsense operator replay render sdk
     harness/scenario harness/loadtest harness/simulator cli)
 
 enable_testing()

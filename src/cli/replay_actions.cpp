@@ -75,7 +75,8 @@ void print_result_with_loss(const ReplayOptions& options, Json json, std::string
   print_result(options, json, text);
 }
 
-// Returns the latest selected show.
+}  // namespace
+
 Result<ReplayRange> select_one_range(ArchiveReader& reader, const ReplayOptions& options) {
   const auto ranges = reader.resolve_selection(options.selection);
   VOXCAST_RETURN_IF_ERROR(ranges);
@@ -87,8 +88,6 @@ Result<ReplayRange> select_one_range(ArchiveReader& reader, const ReplayOptions&
   }
   return ranges->back();
 }
-
-}  // namespace
 
 Status run_replay_list(ArchiveReader& reader, const ReplayOptions& options) {
   const Result<std::vector<Show>> shows = reader.list_shows();

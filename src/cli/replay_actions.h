@@ -1,5 +1,7 @@
 #pragma once
 
+#include <CLI/App.hpp>
+
 #include "replay/archive_export.h"
 #include "replay/rebroadcast.h"
 
@@ -13,6 +15,11 @@ struct ReplayOptions {
   bool exports_for_web = false;
   bool prints_json = false;
 };
+
+void add_selection_options(CLI::App& action, ReplaySelection& selection);
+void add_export_flags(CLI::App& action, ExportOptions& options);
+// Returns the latest selected show.
+Result<ReplayRange> select_one_range(ArchiveReader& reader, const ReplayOptions& options);
 
 Status run_replay_list(ArchiveReader& reader, const ReplayOptions& options);
 Status run_replay_frames(ArchiveReader& reader, const ReplayOptions& options);

@@ -10,18 +10,6 @@ using ReplayAction = Status (*)(ArchiveReader&, const ReplayOptions&);
 const CLI::Range seconds_range(0.0, 1e9);
 const CLI::Range capture_time_range(std::int64_t{0}, std::int64_t{1} << 60);
 
-void add_selection_options(CLI::App& action, ReplaySelection& selection) {
-  action.add_option("--stage", selection.stage, "Recorded stage");
-  action.add_option("--show", selection.show_id, "Show from `voxcast replay list`");
-  CLI::Option* const from =
-      action.add_option("--from", selection.from_s, "Start, in seconds from the start of the show")
-          ->check(seconds_range);
-  action.add_option("--at", selection.at_us, "Start, as a frame's capture time in microseconds")
-      ->check(capture_time_range)
-      ->excludes(from);
-  action.add_option("--duration", selection.duration_s, "Length in seconds")->check(seconds_range);
-}
-
 CommandRunner add_replay_command(CLI::App& command) {
   const auto options = std::make_shared<ReplayOptions>();
   ReplaySelection& selection = options->selection;
@@ -62,13 +50,7 @@ CommandRunner add_replay_command(CLI::App& command) {
       ->required();
   export_action.add_flag("--web", options->exports_for_web,
                          "Write a directory that browsers play from any web server");
-  export_action.add_flag("--include-off-air", options->export_options.includes_off_air,
-                         "Also write what was captured in rehearsal or on hold");
-  export_action.add_flag(
-      "--allow-gaps", options->export_options.allows_gaps,
-      "Write the range even if the archive lacks seconds of it, or half of the frames of a second");
-  export_action.add_flag("--include-supplements", options->export_options.includes_supplements,
-                         "Replace reported frames by the fuller copies that arrived later");
+  add_export_flags(export_action, options->export_options);
 
   CLI::App& broadcast = add_action(
       "broadcast", "Play a show, by default the latest, as a live stage", run_replay_broadcast);
@@ -103,4 +85,27 @@ const CommandRegistration registration("replay",
                                        add_replay_command);
 
 }  // namespace
+
+void add_selection_options(CLI::App& action, ReplaySelection& selection) {
+  action.add_option("--stage", selection.stage, "Recorded stage");
+  action.add_option("--show", selection.show_id, "Show from `voxcast replay list`");
+  CLI::Option* const from =
+      action.add_option("--from", selection.from_s, "Start, in seconds from the start of the show")
+          ->check(seconds_range);
+  action.add_option("--at", selection.at_us, "Start, as a frame's capture time in microseconds")
+      ->check(capture_time_range)
+      ->excludes(from);
+  action.add_option("--duration", selection.duration_s, "Length in seconds")->check(seconds_range);
+}
+
+void add_export_flags(CLI::App& action, ExportOptions& options) {
+  action.add_flag("--include-off-air", options.includes_off_air,
+                  "Also write what was captured in rehearsal or on hold");
+  action.add_flag(
+      "--allow-gaps", options.allows_gaps,
+      "Write the range even if the archive lacks seconds of it, or half of the frames of a second");
+  action.add_flag("--include-supplements", options.includes_supplements,
+                  "Replace reported frames by the fuller copies that arrived later");
+}
+
 }  // namespace voxcast

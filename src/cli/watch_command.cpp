@@ -3,47 +3,19 @@
 
 #include <fmt/format.h>
 
-#include "cli/cluster_options.h"
+#include "cli/viewer_arguments.h"
 #include "client/watch/watch_session.h"
 #include "codec/frame_decoder.h"
-#include "config/config_file.h"
-#include "config/credential_directory.h"
-#include "runtime/file.h"
 
 namespace voxcast {
 namespace {
 
 struct WatchArguments {
-  std::filesystem::path config_path;
-  std::vector<std::string> relays;
-  std::string ca_certificate_path;
-  std::string ticket_path;
-  std::string transport = "auto";
+  ViewerArguments viewer;
   std::optional<double> rewind_s, from_s;
   std::vector<float> position, target = {0, 1.6F, 0};
   WatchOptions watch;
 };
-
-// Whatever the command line leaves out comes from the local cluster's files.
-Status apply_local_defaults(WatchArguments& arguments) {
-  const bool has_ticket = !arguments.watch.viewer.ticket.empty() || !arguments.ticket_path.empty();
-  if (has_ticket && !arguments.relays.empty() && !arguments.ca_certificate_path.empty()) return {};
-  const Result<ClusterConfig> config = load_config(arguments.config_path);
-  if (!config && config.error().code == ErrorCode::NotFound) {
-    return make_error(
-        ErrorCode::NotFound,
-        fmt::format("{} does not exist: run `voxcast up` first, or give --relay, --ca and --ticket",
-                    arguments.config_path.string()));
-  }
-  VOXCAST_RETURN_IF_ERROR(config);
-  const CredentialDirectory credentials{config->credentials_directory};
-  if (arguments.relays.empty())
-    arguments.watch.viewer.relay_addresses = config->get_advertised_addresses(Role::Relay);
-  if (arguments.ca_certificate_path.empty())
-    arguments.ca_certificate_path = credentials.get_ca_certificate();
-  if (!has_ticket) arguments.ticket_path = credentials.get_demo_ticket();
-  return {};
-}
 
 Status apply_head_pose(WatchArguments& arguments) {
   if (arguments.position.empty()) return {};
@@ -59,26 +31,6 @@ Status apply_head_pose(WatchArguments& arguments) {
                   fmt::join(arguments.position, " "), fmt::join(arguments.target, " ")));
 }
 
-Status apply_relay_options(WatchArguments& arguments) {
-  VOXCAST_RETURN_IF_ERROR(apply_local_defaults(arguments));
-  ViewerOptions& viewer = arguments.watch.viewer;
-  for (const std::string& relay : arguments.relays) {
-    const Result<Address> address = parse_address(relay);
-    VOXCAST_RETURN_IF_ERROR(address);
-    viewer.relay_addresses.push_back(*address);
-  }
-  const Result<std::string> ticket =
-      arguments.ticket_path.empty() ? viewer.ticket : read_text_file(arguments.ticket_path);
-  VOXCAST_RETURN_IF_ERROR(ticket);
-  viewer.ticket = *ticket;
-  const Result<std::string> certificate = read_text_file(arguments.ca_certificate_path);
-  VOXCAST_RETURN_IF_ERROR(certificate);
-  arguments.watch.ca_certificate_pem = *certificate;
-  viewer.has_websocket_fallback = arguments.transport == "auto";
-  if (arguments.transport == "websocket") viewer.transport_kind = TransportKind::WebSocket;
-  return {};
-}
-
 Status run_watch_command(WatchArguments& arguments) {
   VOXCAST_RETURN_IF_ERROR(apply_head_pose(arguments));
   if (const std::optional<double> offset_s =
@@ -88,8 +40,11 @@ Status run_watch_command(WatchArguments& arguments) {
     arguments.watch.viewer.start_position = {
         arguments.from_s ? SeekOrigin::ShowStart : SeekOrigin::Live, from_seconds(*offset_s)};
   }
-  if (arguments.watch.recording_path.empty())
-    VOXCAST_RETURN_IF_ERROR(apply_relay_options(arguments));
+  if (arguments.watch.recording_path.empty()) {
+    const Result<std::string> certificate = arguments.viewer.apply_options(arguments.watch.viewer);
+    VOXCAST_RETURN_IF_ERROR(certificate);
+    arguments.watch.ca_certificate_pem = *certificate;
+  }
   static std::atomic<bool> is_stop_requested = false;
   for (const int signal_number : {SIGINT, SIGTERM})
     std::signal(signal_number, [](int) { is_stop_requested = true; });
@@ -99,7 +54,7 @@ Status run_watch_command(WatchArguments& arguments) {
 CommandRunner add_watch_command(CLI::App& command) {
   const auto arguments = std::make_shared<WatchArguments>();
   WatchOptions& watch = arguments->watch;
-  add_config_option(command, arguments->config_path);
+  arguments->viewer.add_options(command);
   command.add_option("recording", watch.recording_path,
                      "A .vxc file, or a directory from `replay export --web`, to play instead");
   const CLI::Range offset_range(0.0, SeekTarget::max_offset_s);
@@ -111,15 +66,7 @@ CommandRunner add_watch_command(CLI::App& command) {
   command.add_option("--from", arguments->from_s, "Play from this many seconds after its start")
       ->check(offset_range)
       ->excludes(rewind);
-  command.add_option("--relay", arguments->relays, "Relay as HOST:PORT; may be repeated");
-  command.add_option("--ca", arguments->ca_certificate_path, "The cluster's CA certificate file");
-  CLI::Option* ticket = command.add_option("--ticket", watch.viewer.ticket, "The ticket's text");
-  command.add_option("--ticket-file", arguments->ticket_path, "File that holds the ticket")
-      ->excludes(ticket);
   command.add_option("--stage", watch.viewer.stage, "Stage; by default the ticket's first");
-  command
-      .add_option("--transport", arguments->transport, "auto uses WebSocket where UDP is blocked")
-      ->transform(CLI::IsMember({"auto", "udp", "websocket"}, CLI::ignore_case));
   command
       .add_option("--bandwidth-limit", watch.bandwidth_limit_mbps, "Limit in Mbit/s; 0 for none")
       ->check(CLI::Range(0.0, 1e6));

@@ -40,6 +40,10 @@ class ConfigFieldVisitor {
       const std::function<void(ConfigFieldVisitor&, std::size_t)>& visit_table) = 0;
 };
 
+// Reads another TOML file, whose keys visit_fields lists. An unknown key is an error.
+Status read_toml_fields(const std::filesystem::path& path,
+                        const std::function<void(ConfigFieldVisitor&)>& visit_fields);
+
 void visit_cluster_fields(ConfigFieldVisitor& visitor, ClusterConfig& config);
 void visit_stage_fields(ConfigFieldVisitor& visitor, StageRecord& stage);
 void visit_node_fields(ConfigFieldVisitor& visitor, NodeConfig& node);

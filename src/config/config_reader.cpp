@@ -217,6 +217,17 @@ Status apply_stage_settings_toml(std::string_view text, StageRecord& stage) {
   }
 }
 
+Status read_toml_fields(const std::filesystem::path& path,
+                        const std::function<void(ConfigFieldVisitor&)>& visit_fields) {
+  if (std::error_code ignored_error; !std::filesystem::exists(path, ignored_error))
+    return make_error(ErrorCode::NotFound, path.string() + " does not exist");
+  const Result<toml::table> root = parse_toml_file(path);
+  VOXCAST_RETURN_IF_ERROR(root);
+  ConfigTableReader reader(*root, path, "");
+  visit_fields(reader);
+  return reader.finish_table();
+}
+
 Result<ClusterConfig> load_config(const std::filesystem::path& path) {
   const Result<toml::table> root = parse_toml_file(path);
   VOXCAST_RETURN_IF_ERROR(root);

@@ -6,8 +6,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstring>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -45,7 +47,13 @@ void prepare_child(const ChildProcessOptions& options, pid_t parent_id) {
     dup2(log_descriptor, STDOUT_FILENO);
     dup2(log_descriptor, STDERR_FILENO);
   }
-  close_range(STDERR_FILENO + 1, ~0U, 0);
+  // In two steps, since a descriptor may already have the number that an earlier one gets.
+  std::array<int, 8> copies{};
+  const int count = static_cast<int>(std::min(options.descriptors.size(), copies.size()));
+  for (int index = 0; index < count; ++index)
+    copies[index] = fcntl(options.descriptors[index], F_DUPFD, STDERR_FILENO + 1 + count);
+  for (int index = 0; index < count; ++index) dup2(copies[index], STDERR_FILENO + 1 + index);
+  close_range(STDERR_FILENO + 1 + count, ~0U, 0);
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) signal(signal_number, SIG_DFL);
   sigset_t no_signals;
   sigemptyset(&no_signals);
@@ -96,6 +104,12 @@ ChildProcess::~ChildProcess() {
 
 void ChildProcess::send_signal(int signal_number) {
   if (!has_exited_) kill(has_own_process_group_ ? -process_id_ : process_id_, signal_number);
+}
+
+bool ChildProcess::wait_for_success() {
+  int status = -1;
+  if (!std::exchange(has_exited_, true)) TEMP_FAILURE_RETRY(waitpid(process_id_, &status, 0));
+  return status == 0;
 }
 
 bool ChildProcess::is_running() {

@@ -16,6 +16,7 @@ struct ChildProcessOptions {
   std::vector<std::string> environment;  // NAME=VALUE entries that override this process's.
   std::filesystem::path log_path;        // Output is appended here; empty to inherit it.
   bool has_own_process_group = false;    // If so, signals also reach the child's children.
+  std::vector<int> descriptors;          // At most 8, which the child gets as 3, 4 and so on.
 };
 
 // A child that is killed when this object is destroyed or when the thread that started it ends,
@@ -32,6 +33,8 @@ class ChildProcess {
   pid_t get_process_id() const { return process_id_; }
   void send_signal(int signal_number);
   bool is_running();
+  // Blocks until the child exits. Returns false for any status but 0, and if it had exited before.
+  bool wait_for_success();
 
  private:
   pid_t process_id_;

@@ -58,6 +58,10 @@ class Exporter {
     if (options_.format == ExportFormat::Wav) VOXCAST_RETURN_IF_ERROR(write_wav());
     if (options_.format == ExportFormat::Ply) VOXCAST_RETURN_IF_ERROR(write_ply());
     if (options_.format == ExportFormat::Web) VOXCAST_RETURN_IF_ERROR(write_web());
+    if (options_.format == ExportFormat::Segments) {
+      VOXCAST_RETURN_IF_ERROR(visit_segments(options_.consume_segment));
+      if (on_air_frame_count_ == 0) return make_empty_range_error();
+    }
     return summary_;
   }
 

@@ -9,6 +9,7 @@ enum class ExportFormat : std::uint8_t {
   Wav,  // The sound, with silence for missing packets.
   Ply,  // Exactly the frames of the range, one file each.
   Web,  // As Vxc, in the files that the page and voxcast-player play from any web server.
+  Segments,  // No file: ExportOptions::consume_segment gets them.
 };
 
 // Chooses by the extension. A directory, or a path without an extension, gets PLY files.
@@ -20,6 +21,8 @@ struct ExportOptions {
   bool includes_off_air = false;
   bool allows_gaps = false;
   bool includes_supplements = false;
+  // It must omit what is outside the range, and what the segment marks as off air.
+  std::function<Status(const Segment&)> consume_segment;
 };
 
 struct ExportSummary : MediaLoss {
