@@ -13,6 +13,9 @@ constexpr std::size_t ignored_frame_count = 5;
 // displayed a refresh later. Beyond max_playout_lateness, it freezes the picture or loses detail.
 constexpr double late_frame_rate = 0.9;
 constexpr double missed_frame_rate = 0.03;
+// Among more periods, the highest peak is ignored. A cold start would otherwise set the margin for
+// 17 s.
+constexpr std::size_t min_outlier_period_count = 10;
 // Even before the first loss there is time for one repair: a round trip, and this much.
 constexpr Duration repair_overhead = 10ms;
 // A higher delay hardly gives repairs more time, since max_frame_age ends their wait, and a single
@@ -72,8 +75,11 @@ void PlayoutDelay::add_ready_age(Duration ready_age) {
 
 Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
   const Duration median_age = ready_ages_.get_quantile(0.5) + display_lead_;
-  const Duration covered_lateness = std::max(peak_latenesses_.get_quantile(1 - missed_frame_rate),
-                                             round_trip_time + repair_overhead);
+  const std::size_t period_count = peak_latenesses_.size();
+  const double outlier_rate = period_count > min_outlier_period_count ? 1.0 / period_count : 0;
+  const Duration covered_lateness =
+      std::max(peak_latenesses_.get_quantile(1 - missed_frame_rate - outlier_rate),
+               round_trip_time + repair_overhead);
   const Duration stall_margin =
       stall_margin_factor * std::clamp(relay_jitter_ - max_quiet_relay_jitter, 0us,
                                        max_stall_margin / stall_margin_factor);

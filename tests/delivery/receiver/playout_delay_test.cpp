@@ -56,6 +56,12 @@ TEST_F(PlayoutDelayTest, GrowsAfterAMissedDeadlineOnASteadyLink) {
   EXPECT_GT(add_frames(2s, get_age), initial_delay + 10ms);
 }
 
+TEST_F(PlayoutDelayTest, ForgetsOneEarlyPeakWithinSeconds) {
+  add_frames(2s, 110ms);
+  ASSERT_GT(add_frames(2s, [](int index) { return index == 0 ? 180ms : 110ms; }), 130ms);
+  EXPECT_EQ(add_frames(8s, 110ms), 110ms + min_margin);
+}
+
 TEST_F(PlayoutDelayTest, DoesNotTreatAStepInAgeAsJitter) {
   const Duration initial_delay = add_frames(2s, 110ms);
   EXPECT_LE(add_frames(2s, 120ms), initial_delay + 10ms);
