@@ -8,8 +8,6 @@
 namespace voxcast {
 namespace {
 
-// Spreads a large frame over a few milliseconds, so that it fits the receiver's socket buffer.
-constexpr double backbone_pacing_rate = to_bytes_per_second(1000);
 // Between two blocks of a frame, unless the second is its last. Each block wakes the receiver.
 constexpr Duration min_block_interval = 3ms;
 // The same for a tile. A relay's cost grows with its blocks, and each has 20 tiles or more.
@@ -102,11 +100,12 @@ TimePoint BackboneSender::queue_frames(TimePoint now) {
 }
 
 void BackboneSender::apply_feedback(TimePoint now, const MediaFeedback& feedback) {
+  pacer_.update_rate(now, transmitter_.get_counters().lost_packet_count);
   if (!feedback.arrivals.empty())
     rate_limit_.update_rate(now, transmitter_.get_link(), Duration(feedback.max_read_delay_us));
 }
 
-Pacing BackboneSender::get_pacing() const { return {backbone_pacing_rate}; }
+Pacing BackboneSender::get_pacing() const { return {pacer_.get_rate()}; }
 
 bool BackboneSender::is_layer_within_backlog_limit(TimePoint now, const EncodedLayer& layer) const {
   const Duration backlog = transmitter_.predict_delay(now, transmitter_.get_link().capacity) +

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "delivery/sender/backbone_pacer.h"
 #include "delivery/sender/backbone_rate_limit.h"
 #include "delivery/sender/sender_base.h"
 #include "delivery/wire/frame_messages.h"
@@ -38,6 +39,7 @@ class BackboneSender final : public SenderBase {
   ConnectionId connection_;
   int offered_layer_count_ = 0;
   std::optional<std::uint64_t> announced_frame_index_;  // Of the last FrameNotice.
+  BackbonePacer pacer_;
   BackboneRateLimit rate_limit_;
   std::optional<LayerArrival> omitted_layer_;  // The last one that exceeded rate_limit_.
   std::optional<std::uint64_t> newest_frame_index_;
