@@ -132,6 +132,20 @@ bool has_shared_heap(const Membership& membership) {
   return !has_large_stage(membership) || count_available_cores() <= max_core_count;
 }
 
+std::size_t compute_heap_reserve(const Membership& membership) {
+  if (has_large_stage(membership))
+    return has_shared_heap(membership) ? tile_heap_size : stage_heap_size;
+  // The buffers of many threads, for a scene that fills the rigs' images.
+  constexpr std::size_t size_per_rig = 32 << 20;
+  constexpr int min_core_count = 16;
+  std::size_t size = stage_heap_size;
+  for (const StageRecord& stage : membership.stages) {
+    if (count_available_cores() >= min_core_count)
+      size = std::max(size, size_per_rig * count_rigs(membership, stage.name));
+  }
+  return size;
+}
+
 class EncoderRole {
  public:
   explicit EncoderRole(RoleHost& host)
@@ -151,10 +165,8 @@ class EncoderRole {
             [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
 
   void run_node() {
-    const Membership& membership = host_.get_membership();
-    const bool may_run_large_tile = has_large_stage(membership) && has_shared_heap(membership);
     background_worker_.post_job(
-        std::bind_front(prefault_heap, may_run_large_tile ? tile_heap_size : stage_heap_size));
+        std::bind_front(prefault_heap, compute_heap_reserve(host_.get_membership())));
     process_.get_network().add_route(
         preview_route, {Role::Operator},
         [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
