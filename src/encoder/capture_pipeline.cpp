@@ -9,6 +9,7 @@
 #include "encoder/capture_encoder.h"
 #include "encoder/thread_priority.h"
 #include "runtime/clock.h"
+#include "runtime/media_priority.h"
 #include "runtime/platform.h"
 #include "runtime/thread_pool.h"
 
@@ -45,6 +46,15 @@ std::span<const RigImage> partition_aligned_images(CapturedFrame& frame) {
       .first(2 * aligned_count > frame.images.size() ? aligned_count : frame.images.size());
 }
 
+ParallelFor make_parallel_for(ThreadPool& pool, MediaPriority priority) {
+  return [&pool, priority](int task_count, const std::function<void(int)>& task) {
+    pool.run_tasks(task_count, [&](int index) {
+      apply_media_priority(priority);
+      task(index);
+    });
+  };
+}
+
 }  // namespace
 
 class CapturePipeline::Implementation {
@@ -55,11 +65,11 @@ class CapturePipeline::Implementation {
         base_threads_(std::min(options.thread_count, count_available_cores())),
         fine_threads_(std::min(options.thread_count, count_available_cores())),
         encoder_(options.stage, options.stream_id,
-                 std::bind_front(&ThreadPool::run_tasks, &base_threads_)),
+                 make_parallel_for(base_threads_, MediaPriority::BaseLayer)),
         fine_worker_(std::bind_front(&Implementation::encode_fine_layers, this)),
         base_worker_(std::bind_front(&Implementation::encode_base_layer, this)),
         fusion_worker_(std::bind_front(&Implementation::fuse_frame, this)),
-        image_worker_(std::bind_front(&CaptureEncoder::prepare_image, &encoder_)) {}
+        image_worker_(std::bind_front(&Implementation::bin_image, this)) {}
 
   void prepare_image(const RigImage& image) {
     if (is_fusing_) image_worker_.submit_job(image, {.queue_capacity = max_queued_image_count});
@@ -114,7 +124,13 @@ class CapturePipeline::Implementation {
     Duration prior_duration;
   };
 
+  void bin_image(RigImage image) {
+    apply_media_priority(MediaPriority::BaseLayer);
+    encoder_.prepare_image(std::move(image));
+  }
+
   void fuse_frame(FusionJob job) {
+    apply_media_priority(MediaPriority::BaseLayer);
     const TimePoint start_time = get_monotonic_time();
     const std::shared_ptr<FusedFrame> frame = frames_->acquire_object();
     *frame = encoder_.fuse_images(partition_aligned_images(job.frame), job.parameters,
@@ -134,6 +150,7 @@ class CapturePipeline::Implementation {
   }
 
   void encode_base_layer(const BaseJob& job) {
+    apply_media_priority(MediaPriority::BaseLayer);
     const TimePoint start_time = get_monotonic_time();
     Result<FineLayerJob> result =
         encoder_.encode_base_layer(*job.frame, job.parameters, emit_layer_);
@@ -150,9 +167,10 @@ class CapturePipeline::Implementation {
 
   void encode_fine_layers(const FineJob& job) {
     lower_thread_priority();
+    apply_media_priority(MediaPriority::FineLayers);
     const TimePoint start_time = get_monotonic_time();
     if (newest_capture_time_.load() <= job.capture_time + max_fine_layer_lag)
-      job.encode_layers(std::bind_front(&ThreadPool::run_tasks, &fine_threads_), emit_layer_);
+      job.encode_layers(make_parallel_for(fine_threads_, MediaPriority::FineLayers), emit_layer_);
     const std::lock_guard lock(mutex_);
     count_encoded_frame(job.prior_duration + (get_monotonic_time() - start_time));
   }

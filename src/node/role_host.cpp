@@ -9,6 +9,7 @@
 #include "node/cache_files.h"
 #include "node/wall_clock.h"
 #include "runtime/clock.h"
+#include "runtime/media_priority.h"
 
 namespace voxcast {
 namespace {
@@ -110,6 +111,13 @@ void RoleHost::run_callbacks(const RoleCallbacks& role) {
   if (process_.get_node().role == Role::Encoder) {
     loop.start_periodic_timer(stage_routes::time_report_interval,
                               std::bind_front(&RoleHost::report_cluster_time, this));
+  }
+  if (own_role == Role::Rig || own_role == Role::Encoder || own_role == Role::Relay) {
+    loop.start_periodic_timer(RealTimeMonitor::update_interval,
+                              [monitor = RealTimeMonitor()](TimePoint now) mutable {
+                                monitor.update_permission(now);
+                                apply_media_priority(MediaPriority::EventLoop);
+                              });
   }
   spdlog::info("listening on {}", format_address(process_.get_node().listen));
   loop.run();

@@ -51,28 +51,6 @@ Duration read_cpu_wait_time(const std::filesystem::path& thread_directory) {
   return std::chrono::floor<Duration>(wait_time_ns * 1ns);
 }
 
-void add_machine_times(ResourceUse& use) {
-  cpu_set_t allowed_cpus;
-  const bool has_affinity =
-      ::sched_getaffinity(::getpid(), sizeof(allowed_cpus), &allowed_cpus) == 0;
-  std::ifstream file("/proc/stat");
-  std::string line;
-  std::getline(file, line);  // The sum over all CPUs.
-  while (std::getline(file, line) && line.starts_with("cpu")) {
-    std::istringstream fields(line.substr(3));
-    unsigned cpu_index = 0;
-    fields >> cpu_index;
-    if (has_affinity && !CPU_ISSET(cpu_index, &allowed_cpus)) continue;
-    // user, nice, system, idle, iowait, irq, softirq, steal
-    for (Duration* time :
-         {&use.machine_user_time, &use.machine_user_time, &use.machine_kernel_time,
-          &use.machine_idle_time, &use.machine_disk_wait_time, &use.machine_kernel_time,
-          &use.machine_kernel_time, &use.machine_stolen_time}) {
-      *time += read_clock_ticks(fields);
-    }
-  }
-}
-
 std::filesystem::path get_process_directory(pid_t process_id) {
   return "/proc/" + std::to_string(process_id);
 }
@@ -100,6 +78,28 @@ ResourceUse ResourceUse::operator-(const ResourceUse& other) const {
   for (const auto member : all_members)
     difference.*member = std::max(this->*member - other.*member, 0us);
   return difference;
+}
+
+void add_machine_times(ResourceUse& use) {
+  cpu_set_t allowed_cpus;
+  const bool has_affinity =
+      ::sched_getaffinity(::getpid(), sizeof(allowed_cpus), &allowed_cpus) == 0;
+  std::ifstream file("/proc/stat");
+  std::string line;
+  std::getline(file, line);  // The sum over all CPUs.
+  while (std::getline(file, line) && line.starts_with("cpu")) {
+    std::istringstream fields(line.substr(3));
+    unsigned cpu_index = 0;
+    fields >> cpu_index;
+    if (has_affinity && !CPU_ISSET(cpu_index, &allowed_cpus)) continue;
+    // user, nice, system, idle, iowait, irq, softirq, steal
+    for (Duration* time :
+         {&use.machine_user_time, &use.machine_user_time, &use.machine_kernel_time,
+          &use.machine_idle_time, &use.machine_disk_wait_time, &use.machine_kernel_time,
+          &use.machine_kernel_time, &use.machine_stolen_time}) {
+      *time += read_clock_ticks(fields);
+    }
+  }
 }
 
 ResourceMeter::ResourceMeter(bool includes_children)

@@ -33,6 +33,9 @@ struct ResourceUse {
   }
 };
 
+// Adds the totals of the CPUs on which this process may run to the machine_ members of use.
+void add_machine_times(ResourceUse& use);
+
 // Reads the kernel's counters for this process. A counter that /proc lacks stays 0.
 class ResourceMeter {
  public:

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "runtime/clock.h"
+#include "runtime/media_priority.h"
 
 namespace voxcast {
 namespace {
@@ -22,7 +23,10 @@ struct SchedulingAttributes {
   std::uint64_t period_ns = 0;
 };
 
-constexpr SchedulingAttributes real_time_attributes{.policy = SCHED_RR, .real_time_priority = 1};
+constexpr SchedulingAttributes real_time_attributes{.policy = SCHED_RR,
+                                                    .real_time_priority = max_media_priority + 2};
+constexpr SchedulingAttributes decoder_attributes{.policy = SCHED_RR,
+                                                  .real_time_priority = max_media_priority + 1};
 constexpr SchedulingAttributes high_attributes{.nice_value = -10};
 // Since Linux 6.12, a waking thread with a shorter time slice preempts the running one.
 constexpr SchedulingAttributes short_slice_attributes{.runtime_ns = 500'000};
@@ -36,7 +40,9 @@ bool set_thread_attributes(SchedulingAttributes attributes) {
 
 void configure_current_thread(const char* name, ThreadPriority priority) {
   ::pthread_setname_np(::pthread_self(), name);
-  if (priority != ThreadPriority::RealTime) {
+  if (priority == ThreadPriority::AboveNodes) {
+    if (!set_thread_attributes(decoder_attributes)) set_thread_attributes(high_attributes);
+  } else if (priority != ThreadPriority::RealTime) {
     set_thread_attributes(priority == ThreadPriority::High ? high_attributes
                                                            : SchedulingAttributes{});
   } else if (!set_thread_attributes(real_time_attributes)) {

@@ -8,7 +8,8 @@
 namespace voxcast {
 
 // The harness stands in for networks and headsets, which do not wait for the cluster's CPUs.
-enum class ThreadPriority : std::uint8_t { Normal, High, RealTime };
+// The last two exceed every MediaPriority.
+enum class ThreadPriority : std::uint8_t { Normal, High, AboveNodes, RealTime };
 
 // name has at most 15 characters.
 void configure_current_thread(const char* name, ThreadPriority priority);

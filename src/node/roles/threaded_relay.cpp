@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/media_priority.h"
 #include "runtime/thread_heap.h"
 
 namespace voxcast {
@@ -58,6 +59,7 @@ Status ThreadedRelay::start_threads(int thread_count) {
   prefault_thread_heap(huge_page_size);
   for (EventLoop& shard_loop : shard_loops_) {
     shard_loop.post([](TimePoint) { prefault_thread_heap(huge_page_size); });
+    follow_media_priority(shard_loop);
     threads_.emplace_back(shard_loop);
   }
   return {};

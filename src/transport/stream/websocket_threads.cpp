@@ -7,6 +7,8 @@
 
 #include <fmt/core.h>
 
+#include "runtime/media_priority.h"
+
 namespace voxcast {
 namespace {
 
@@ -32,6 +34,7 @@ class WebSocketThreads::Worker final : public ConnectionHandler,
   }
 
   void start_thread() {
+    follow_media_priority(loop_);
     thread_ = std::thread([this] { loop_.run(); });
   }
 

@@ -63,7 +63,13 @@ class RealDecoder : public ViewerDecoder {
 
   void run_jobs(const std::stop_token& stop_token) {
     prefault_thread_heap(decoder_heap_size);
-    configure_current_thread("decoder", ThreadPriority::High);
+    // Several threads are timed by the wall clock, so no node may preempt them. On a small machine,
+    // they would starve the nodes instead, which have no real-time priority there.
+    constexpr int min_large_core_count = 16;
+    configure_current_thread("decoder",
+                             thread_count_ > 1 && count_available_cores() >= min_large_core_count
+                                 ? ThreadPriority::AboveNodes
+                                 : ThreadPriority::High);
     std::unique_lock lock(mutex_);
     while (job_arrival_.wait(lock, stop_token, [&] { return job_.has_value(); })) {
       const Job job = *std::exchange(job_, std::nullopt);
