@@ -32,8 +32,10 @@ void TimeShift::handle_timeout(TimePoint now) {
   relay_reader_.handle_timeout(now);
 }
 
+// An overdue timeout may be TimePoint::min(), from which a caller cannot subtract the time.
 TimePoint TimeShift::get_next_timeout() const {
-  return std::min(player_.get_next_timeout(), relay_reader_.get_next_timeout());
+  return std::max(std::min(player_.get_next_timeout(), relay_reader_.get_next_timeout()),
+                  update_time_);
 }
 
 ViewerState TimeShift::get_playback_state(const ViewerStatistics& statistics) const {
@@ -54,6 +56,7 @@ ViewerState TimeShift::get_playback_state(const ViewerStatistics& statistics) co
 }
 
 void TimeShift::update_statistics(TimePoint now, ViewerStatistics& statistics) {
+  update_time_ = now;
   ViewerState& state = statistics.state;
   const bool is_interrupted = !is_active() && state == ViewerState::Interrupted;
   if (!std::exchange(is_interrupted_, is_interrupted) && is_interrupted) {

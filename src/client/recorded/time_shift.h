@@ -39,6 +39,7 @@ class TimeShift : public StateMachine {
   RelayPartReader relay_reader_;
   RecordingPlayer player_;
   bool is_interrupted_ = false;
+  TimePoint update_time_;  // Of update_statistics().
   // Of live playback, the latest last.
   std::array<TimePoint, 3> interruption_times_ = {TimePoint::min(), TimePoint::min(),
                                                   TimePoint::min()};

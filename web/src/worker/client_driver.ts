@@ -184,7 +184,8 @@ export class ClientDriver implements ConnectionHandler {
     if (timeMs >= (this.timer?.timeMs ?? Infinity)) return;
     clearTimeout(this.timer?.handle);
     const nowMs = readClockMs();
-    const delayMs = Math.min(Math.ceil(timeMs - nowMs), STATUS_INTERVAL_MS);
+    // setTimeout truncates to 32 bits, which would make the core's minimum time a long delay.
+    const delayMs = Math.min(Math.max(Math.ceil(timeMs - nowMs), 0), STATUS_INTERVAL_MS);
     const handle = self.setTimeout(() => {
       this.timer = undefined;
       this.core.exports.handleTimeout();
