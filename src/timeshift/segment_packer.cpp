@@ -77,7 +77,8 @@ class RunPacker {
                                         ? layer->slices.size()
                                         : std::min(slice_index + 1, layer->slices.size());
       for (std::size_t index = slice_index; index < end_index; ++index) {
-        const bool prefers_key = (frame_index == 0 || layer->layer_index == 0) &&
+        const bool prefers_key = (frame_index == 0 || layer->layer_index == 0 ||
+                                  layer->layer_index != model.layer_index) &&
                                  !layer->slices[index].key_payload.empty();
         FrameUnit unit =
             make_frame_unit(*layer, static_cast<int>(index), prefers_key ? Form::Key : Form::Delta);

@@ -78,6 +78,15 @@ static class BindingTest
         AssertTrue(!viewer.SetHeadPose(pose));
         viewer.ClearHeadPose();
 
+        AssertTrue(AssertThrows<VoxcastException>(() => viewer.Seek(SeekOrigin.FromStart, -1)).Result == Result.InvalidArgument);
+        AssertTrue(viewer.GetTimeline().IsLive && viewer.GetTimeline().CanRewind);
+        viewer.SetPaused(true);
+        WaitUntil(() => viewer.GetStatus().State == ViewerState.Paused && !viewer.GetTimeline().IsLive);
+        viewer.Seek(SeekOrigin.FromStart, 0);
+        WaitUntil(() => viewer.GetTimeline().SeekCount == 2 && viewer.GetTimeline().DurationUs > 0);
+        viewer.GoLive();
+        WaitUntil(() => viewer.GetTimeline().IsLive);
+
         AssertTrue(AssertThrows<VoxcastException>(() => viewer.SwitchStage(null)).Result == Result.InvalidArgument);
         viewer.SwitchStage("missing");
         WaitUntil(() => viewer.GetStatus().LastError.Contains("\"missing\" does not exist"));
@@ -120,5 +129,6 @@ static class BindingTest
         Console.WriteLine($"sizeof(voxcast_viewer_status) == {Marshal.SizeOf<ViewerStatus>()}");
         Console.WriteLine($"sizeof(voxcast_cue) == {NativeMethods.CueSize}");
         Console.WriteLine($"sizeof(voxcast_stage) == {Marshal.SizeOf<Stage>()}");
+        Console.WriteLine($"sizeof(voxcast_timeline) == {Marshal.SizeOf<Timeline>()}");
     }
 }

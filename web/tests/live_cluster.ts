@@ -20,8 +20,9 @@ export class LiveCluster {
     stages: string[],
     relayCount = 2,
     readonly host = `127.61.${randomInt(256)}.${randomInt(1, 255)}`,
+    archiveCount = 0,
   ) {
-    const layout = `--host ${this.host} --rigs 3 --points 12000 --encoders 1 --archives 0 --relays ${relayCount}`;
+    const layout = `--host ${this.host} --rigs 3 --points 12000 --encoders 1 --archives ${archiveCount} --relays ${relayCount}`;
     this.runCommand(
       "init",
       "--directory",

@@ -117,7 +117,9 @@ PendingFrame BufferedSegment::make_frame(std::size_t frame_index) const {
         std::ranges::lower_bound(run.frames, frame_index, {}, &PackedRun::Frame::frame_index);
     if (frame == run.frames.end() || frame->frame_index != frame_index) continue;
     FrameUnits stream = make_stream_frame(run_index, frame - run.frames.begin());
-    if (stream.units.empty() || stream.units.front().layer_index != 0) continue;
+    if (stream.units.empty() || stream.units.front().layer_index != 0 ||
+        stream.units.front().form != Form::Key)
+      continue;
     std::uint32_t layer_mask = 0;
     for (const FrameUnit& unit : stream.units) layer_mask |= 1U << unit.layer_index;
     const RunChoice& choice = runs_[run_index].choice;

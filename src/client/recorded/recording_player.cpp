@@ -269,7 +269,7 @@ const DecodeJob* RecordingPlayer::start_decode(TimePoint now) {
   job_segment_ = segment_;
   const PendingFrame pending = segment_->make_frame(frame_index);
   if (!has_next_frame() || frame_index == 0) update_playback(now);
-  if (!pending.has_base_layer() || pending.frame.units.front().form != Form::Key) return nullptr;
+  if (!pending.has_base_layer()) return nullptr;
   full_layer_count_ =
       std::ranges::max_element(job_segment_->get_head().runs, {}, &PackedRun::full_layer_count)
           ->full_layer_count;

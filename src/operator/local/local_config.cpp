@@ -58,7 +58,7 @@ class LocalConfigBuilder {
     }
     config_.stages.push_back({.name = name, .state = layout_.initial_state});
     config_.stages.back().volume_m = choose_volume(rig);
-    config_.stages.back().allows_rewind = layout_.allows_rewind;
+    config_.stages.back().allows_rewind = layout_.allows_rewind && layout_.archive_count > 0;
   }
 
  private:
