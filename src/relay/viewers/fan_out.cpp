@@ -8,6 +8,11 @@ namespace {
 // About 1 ms of work at full detail. Between batches, the driver reads its clock and its input, so
 // a new base layer does not wait behind the detail of every viewer.
 constexpr std::size_t streams_per_batch = 16;
+// The same for base layers. One pass over 2,000 streams takes most of a frame interval, and would
+// leave no time for the requests and handshakes of a failover.
+constexpr std::size_t base_layers_per_batch = 48;
+// New frames keep extending the pass of a saturated thread, so other work then alternates with it.
+constexpr Duration max_exclusive_pass_duration = 40ms;
 constexpr Duration max_pacing_duration = 30ms;
 
 }  // namespace
@@ -100,9 +105,14 @@ void FanOut::handle_feedback(TimePoint now, ConnectionId connection, ByteSpan me
 }
 
 void FanOut::handle_timeout(TimePoint now) {
+  bool has_base_layers = false;
   for (auto& [stage_id, stage] : stages_) {
-    if (std::exchange(stage.has_new_base_layer, false)) stage.send_base_layers(now, transport_);
+    if (stage.base_pass_remaining_count == 0) continue;
+    stage.send_base_layers(now, transport_);
+    has_base_layers |= stage.base_pass_remaining_count > 0 &&
+                       now - stage.base_pass_time < max_exclusive_pass_duration;
   }
+  if (has_base_layers) return;
   for (auto& [stage_id, stage] : stages_) {
     if (now >= stage.timeout) stage.serve_due_streams(now, transport_);
   }
@@ -110,7 +120,10 @@ void FanOut::handle_timeout(TimePoint now) {
 
 TimePoint FanOut::get_next_timeout() const {
   TimePoint timeout = no_timeout;
-  for (const auto& [stage_id, stage] : stages_) timeout = std::min(timeout, stage.timeout);
+  for (const auto& [stage_id, stage] : stages_) {
+    timeout = std::min(timeout, stage.timeout);
+    if (stage.base_pass_remaining_count > 0) timeout = std::min(timeout, stage.base_pass_time);
+  }
   return timeout;
 }
 
@@ -134,7 +147,8 @@ void FanOut::Stage::schedule_streams(TimePoint time, int layer_count) {
 }
 
 void FanOut::Stage::schedule_base_layer(TimePoint now) {
-  has_new_base_layer = pacing_duration == 0us;
+  if (base_pass_remaining_count == 0) base_pass_time = now;
+  if (pacing_duration == 0us) base_pass_remaining_count = streams.size();
   for (Stream& stream : streams) schedule_stream(stream, now + stream.base_layer_wait);
 }
 
@@ -173,9 +187,14 @@ void FanOut::Stage::send_base_layers(TimePoint now, Transport& transport) {
   const auto is_due = [](const Stream& stream) { return stream.base_layer_wait == 0us; };
   // No detail can then delay a base layer, and a second visit would find the cache cold.
   const bool lacks_detail = store.get_frames().back().prefix_layer_count <= 1;
-  for (std::size_t index = 0; index < streams.size(); ++index) {
+  std::size_t served_count = 0;
+  for (; base_pass_remaining_count > 0 && base_pass_index < streams.size() &&
+         served_count < base_layers_per_batch;
+       --base_pass_remaining_count) {
+    const std::size_t index = base_pass_index++;
     Stream& stream = streams[index];
     if (!is_due(stream)) continue;
+    ++served_count;
     prefetch_streams(index, transport, is_due);
     if (lacks_detail && stream.awaited_layer_count > max_layer_count) {
       stream.sender->send_pending(now);
@@ -184,6 +203,8 @@ void FanOut::Stage::send_base_layers(TimePoint now, Transport& transport) {
       stream.sender->send_base_layers(now);
     }
   }
+  if (streams.empty()) base_pass_remaining_count = 0;
+  if (base_pass_remaining_count == 0 || base_pass_index >= streams.size()) base_pass_index = 0;
 }
 
 void FanOut::Stage::serve_due_streams(TimePoint now, Transport& transport) {

@@ -74,7 +74,10 @@ class FanOut {
 
     FrameStore store;
     std::vector<Stream> streams;
-    bool has_new_base_layer = false;
+    // Of the pass that sends base layers. A new frame extends it to every stream again.
+    TimePoint base_pass_time;
+    std::size_t base_pass_index = 0;
+    std::size_t base_pass_remaining_count = 0;
     Duration pacing_duration{};      // From the first stream of a frame to the end of the last.
     TimePoint timeout = no_timeout;  // Has expired if that of any stream has.
     std::size_t next_stream_index = 0;

@@ -150,8 +150,13 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
     }
   }
 
-  // Returns how many datagrams it read, or nothing if the receiver destroyed this socket.
-  std::optional<int> receive_datagrams() {
+  struct ReadResult {
+    int datagram_count = 0;
+    bool is_drained = false;
+  };
+
+  // Returns nothing if the receiver destroyed this socket.
+  std::optional<ReadResult> receive_datagrams() {
     const std::shared_ptr<bool> is_open = is_open_;
     const std::shared_ptr<Receiver> receiver = receiver_;
     int datagram_count = 0;
@@ -167,9 +172,9 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
         } while (!run.bytes.empty());
       }
       end_time = std::min(end_time, now + max_receive_duration);
-      if (runs.size() < ReceiveBatch::max_run_count || get_monotonic_time() >= end_time) {
-        return datagram_count;
-      }
+      const bool is_drained = runs.size() < ReceiveBatch::max_run_count;
+      if (is_drained || get_monotonic_time() >= end_time)
+        return ReadResult{datagram_count, is_drained};
     }
   }
 
@@ -200,10 +205,12 @@ class BatchedUdpSocket final : public UdpSocket, private StateMachine {
   }
 
   void handle_timeout(TimePoint now) override {
-    const std::optional<int> datagram_count = receive_datagrams();
-    if (!datagram_count || !is_polling()) return;
-    empty_poll_count_ = *datagram_count == 0 ? empty_poll_count_ + 1 : 0;
-    poll_time_ = now + polling_interval_ / (1 + *datagram_count / max_datagrams_per_poll);
+    const std::optional<ReadResult> result = receive_datagrams();
+    if (!result || !is_polling()) return;
+    const auto [datagram_count, is_drained] = *result;
+    empty_poll_count_ = datagram_count == 0 ? empty_poll_count_ + 1 : 0;
+    poll_time_ =
+        is_drained ? now + polling_interval_ / (1 + datagram_count / max_datagrams_per_poll) : now;
     if (empty_poll_count_ == polling_hysteresis_count) stop_polling();
   }
 

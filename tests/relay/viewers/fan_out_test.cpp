@@ -23,6 +23,37 @@ struct QueuedTransport : Transport {
   std::vector<Bytes> messages;
 };
 
+TEST(FanOut, ReturnsBetweenBatchesOfBaseLayersAndServesEveryStreamOnce) {
+  constexpr std::size_t stream_count = 500;
+  QueuedTransport transport;
+  FanOut fan_out(transport);
+  for (ConnectionId connection = 1; connection <= stream_count; ++connection)
+    fan_out.start_stream(connection, 1, {});
+  TimePoint now(1s);
+  const auto add_frame = [&] {
+    now += 33ms;
+    const ClusterTime capture_time(now.time_since_epoch());
+    const EncodedLayer layer{.frame_id = {1, capture_time},
+                             .layer_count = 1,
+                             .full_layer_count = 1,
+                             .slices = {{.key_payload = Bytes(200), .point_count = 100}}};
+    fan_out.add_layer(now, capture_time, {1, std::make_shared<EncodedLayer>(layer)});
+  };
+  const auto finish_pass = [&] {
+    while (fan_out.get_next_timeout() <= now) fan_out.handle_timeout(now);
+  };
+  add_frame();
+  finish_pass();
+  ASSERT_EQ(std::exchange(transport.messages, {}).size(), stream_count);
+  add_frame();
+  fan_out.handle_timeout(now);
+  EXPECT_GT(transport.messages.size(), 0U);
+  EXPECT_LT(transport.messages.size(), stream_count / 4);
+  add_frame();
+  finish_pass();
+  EXPECT_EQ(transport.messages.size(), 2 * stream_count);
+}
+
 // One stream with frame batching, on a link without delay. A frame has two layers and 19 packets.
 class FrameBatchingTest : public testing::Test {
  protected:

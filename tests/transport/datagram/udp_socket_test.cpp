@@ -73,6 +73,31 @@ TEST_P(UdpSocketTest, IcmpErrorsForOnePeerCostOtherPeersNoDatagram) {
   EXPECT_EQ(counters->send_error_count, 0U);
 }
 
+TEST_P(UdpSocketTest, PollingDoesNotSleepWhileDatagramsWait) {
+  std::size_t received_count = 0;
+  bool is_slow = false;
+  const auto receiver = *UdpSocket::open(loop, *to_socket_address(Address{"127.0.0.1", 0}),
+                                         [&](TimePoint, const SocketAddress&, ByteSpan) {
+                                           ++received_count;
+                                           if (is_slow) std::this_thread::sleep_for(100us);
+                                         },
+                                         {.polling_interval = 600ms});
+  const auto sender = open_socket();
+  // Polling starts within 16 wakeups, and the next datagram then waits.
+  std::size_t sent_count = 0;
+  do {
+    sender->send_datagram(receiver->get_local_address(), Bytes(9));
+    ASSERT_LT(++sent_count, 100U);
+  } while (loop.run_until([&] { return received_count == sent_count; }, 100ms));
+  is_slow = true;
+  // Growing sizes keep the datagrams out of one GSO run.
+  for (std::size_t size = 1; size <= 64; ++size, ++sent_count)
+    sender->send_datagram(receiver->get_local_address(), Bytes(size));
+  const std::size_t earlier_count = received_count;
+  ASSERT_TRUE(loop.run_until([&] { return received_count > earlier_count; }, 20s));
+  EXPECT_TRUE(loop.run_until([&] { return received_count == sent_count; }, 500ms));
+}
+
 TEST_P(UdpSocketTest, PollingLosesNoDatagramAndEndsWhenIdle) {
   std::size_t received_count = 0;
   const auto receiver =
