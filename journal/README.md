@@ -108,6 +108,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [rate-cap](rate-cap.md) | Capping a viewer's rate, and capacity at a stage's real rate |
 | [http-api](http-api.md) | The API's server, tokens and paths |
 | [cues](cues.md) | Cues in a trailer of the base layer, and the gates for off-air ones |
+| [rewind](rewind.md) | Viewers pull recorded seconds by layer and slice, from relays or static files |
 
 ## Verification
 
