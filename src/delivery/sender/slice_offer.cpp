@@ -59,6 +59,7 @@ void SliceOffer::start_frame(std::span<const SharedLayer> layers) {
   generation_ += !is_same_scene;
   frame_id_ = base.frame_id;
   is_tile_ = base.tile_id != 0;
+  layer_count_ = base.layer_count;
   full_layer_count_ = base.full_layer_count;
   trunk_layer_count_ = count_trunk_layers(layers);
   sampled_layer_count_ = 0;

@@ -65,6 +65,8 @@ class SliceOffer {
 
   const FrameId& get_frame_id() const { return frame_id_; }
   bool has_ladder_of(std::span<const SharedLayer> layers) const;
+  // The layers that the encoder emits for the newest frame. The rungs may go beyond them.
+  int get_layer_count() const { return layer_count_; }
   // False while the first frame of a ladder may still gain layers.
   bool has_known_costs() const { return ladder_frame_count_ > 1; }
   // Changes with the meaning of the slices or rungs, as at a scene cut.
@@ -110,7 +112,7 @@ class SliceOffer {
   std::uint64_t ladder_frame_count_ = 0;
   bool is_tile_ = false;
   SliceMask continued_slices_ = 0;
-  int full_layer_count_ = 0;
+  int layer_count_ = 0, full_layer_count_ = 0;
   int trunk_layer_count_ = 0;
   int sampled_layer_count_ = 0;  // Of frame_id_.
   std::uint32_t base_point_count_ = 0;

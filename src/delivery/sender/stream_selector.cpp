@@ -44,7 +44,8 @@ std::span<const SliceOffer::Rung> get_allowed_rungs(const SliceOffer& offer,
                                                     const SliceLimits& limits) {
   const std::span<const SliceOffer::Rung> rungs = offer.get_rungs();
   return {rungs.begin(),
-          std::ranges::lower_bound(rungs.begin() + 1, rungs.end(), limits.layer_count, {},
+          std::ranges::lower_bound(rungs.begin() + 1, rungs.end(),
+                                   std::min(limits.layer_count, offer.get_layer_count()), {},
                                    &SliceOffer::Rung::layer_index)};
 }
 
