@@ -14,6 +14,7 @@ constexpr Duration service_smoothing_time = 170ms;
 // counts for at most this multiple of its expected time, plus max_extra_wait.
 constexpr double max_slowdown = 2;
 constexpr Duration max_extra_wait = 20ms;
+constexpr Duration max_excused_wait = 20ms;
 
 constexpr double sustainable_fraction = 0.78;
 // The low quantile lies max_shortfall below the mean, or at min_low_fraction of a slower link.
@@ -75,6 +76,14 @@ double CapacityForecast::get_sustainable_rate() const {
 double CapacityForecast::get_low_rate() const {
   const double rate = get_service_rate();
   return blend_with_train_capacity(std::max(rate - max_shortfall, min_low_fraction * rate));
+}
+
+// On a fast link a train is hardly longer than the jitter before it, which would halve the service
+// rate. A slow link's jitter is mostly its bursts of service, and then a wait is a lack of
+// capacity.
+Duration CapacityForecast::get_excused_wait(Duration jitter) const {
+  const double fraction = std::clamp(get_service_rate() / min_forecast_rate - 0.5, 0.0, 1.0);
+  return from_seconds(fraction * to_seconds(std::min(jitter, max_excused_wait)));
 }
 
 double CapacityForecast::get_service_rate() const {

@@ -46,8 +46,9 @@ void LinkEstimator::add_packet(const AcknowledgedPacket& packet) {
     forecast_.add_delivery(size, gap, gap);
   } else {
     // A standing queue may be another flow's, so only the wait beyond it counts.
-    forecast_.add_delivery(size, gap,
-                           std::clamp(state_.last_delay - state_.standing_delay, Duration{}, gap));
+    const Duration wait =
+        state_.last_delay - state_.standing_delay - forecast_.get_excused_wait(state_.jitter);
+    forecast_.add_delivery(size, gap, std::clamp(wait, Duration{}, gap));
   }
   // A receiver that was suspended reads its backlog at once, which says nothing about the link.
   if (state_.last_delay > max_frame_age / 2) {

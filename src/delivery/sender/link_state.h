@@ -61,9 +61,10 @@ struct LinkState {
   Duration round_trip_time = 100ms;
   Duration min_round_trip_time = round_trip_time;
 
-  // Jitter is heavy-tailed: hardly a frame is later than this.
+  // About one packet in a hundred is later than this. A repair then fails about as often by jitter
+  // as by another loss.
   Duration get_jitter_peak() const { return jitter_peak_factor * jitter; }
-  static constexpr int jitter_peak_factor = 9;
+  static constexpr int jitter_peak_factor = 3;
 };
 
 }  // namespace voxcast
