@@ -13,7 +13,8 @@ namespace {
 // A new choice fills the budget to the first factors, and holds up to the second.
 constexpr Resources fill_factors = {1, 1, 0.96F}, hold_factors = {1.07F, 1.07F, 1};
 // A choice holds until another lowers the loss by the first fraction. One that lowers no slice's
-// rung needs only the second; one that saves the first fraction of the bytes may lose the second.
+// rung needs only the second; one that saves the first fraction of the bytes may lose half of the
+// second, so that it undoes no such step.
 constexpr float min_relative_gain = 0.1F, negligible_loss = 0.02F;
 // Better choices are sought after this many frames, or once this fraction of the weight has moved
 // between slices, or the budget has grown by this factor.
@@ -288,7 +289,7 @@ bool SliceSelector::is_worth_change(const ChoiceTotals& best) const {
   });
   const bool saves_bytes =
       best.costs[size_resource] < (1 - min_relative_gain) * totals_.costs[size_resource];
-  const float min_gain = saves_bytes     ? -negligible_loss
+  const float min_gain = saves_bytes     ? -negligible_loss / 2
                          : is_refinement ? negligible_loss
                                          : min_relative_gain;
   return best.loss < (1 - min_gain) * totals_.loss;

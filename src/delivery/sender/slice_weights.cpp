@@ -14,7 +14,7 @@ constexpr float unseen_pixel_count = 10;  // Its square root's inverse.
 constexpr float min_squared_distance_m2 = 0.25F;
 constexpr float default_distance_m = 3;
 // The scorer's reference uses 0.01, which loses over 0.3 dB of luma against one level for all.
-constexpr float luma_loss_factor = 0.1F;
+constexpr float luma_loss_factor = 0.08F;
 constexpr float max_distance_scale = 1e20F;  // Keeps every loss finite.
 
 Float4 broadcast_value(float value) { return Float4{} + value; }

@@ -205,7 +205,7 @@ TEST_F(TileSchedulerTest, LossBreaksNoReferenceChain) {
 
 TEST_F(TileSchedulerTest, ALayerLimitAppliesToEveryTile) {
   run_for(1s);
-  for (const int layer_limit : {4, 2, 1}) {
+  for (const int layer_limit : {5, 2, 1}) {
     session_.sender->set_layer_limit(layer_limit);
     const DecodedFrame frame = run_for(300ms).back();
     EXPECT_EQ(frame.tiles.size(), layer_limit > 1 ? 4 : 0);
