@@ -324,9 +324,9 @@ void PlayoutBuffer::record_arrival(TimePoint now, const PendingFrame& pending) {
   if (!is_job_complete_ && (pending.count_prefix_layers() > 1 || !pending.tiles.empty()) &&
       now - pending.last_arrival_time > round_trip_time_)
     job_arrival_time_ = now + missed_repair_lateness;
-  // No frame is displayed late for a tile, so the margin must cover all of a tile's lateness.
-  if (is_job_complete_ && pending.lacks_late_tile) {
-    job_arrival_time_ += max_playout_lateness + missed_repair_lateness;
+  // That tile missed its playout time, which counts as much as a repair that misses the latest one.
+  if (is_job_complete_ && pending.reports_late_tile) {
+    job_arrival_time_ = now + max_playout_lateness + missed_repair_lateness;
     is_job_complete_ = false;
   }
 }

@@ -162,7 +162,7 @@ void BlockAssembler::consume_prefix(Block& block, std::size_t prefix_size) {
   }
   if (header.tile_block_index)
     media_.tile_block = {header.frame_id, *header.tile_block_index, header.is_last,
-                         header.omits_late_tile};
+                         header.reports_late_tile};
 }
 
 // units are those of the layer that was consumed last.

@@ -38,7 +38,7 @@ bool PendingFrame::add_tile_layer(const ReceivedTileLayer& tile_layer) {
 void PendingFrame::add_tile_block(const ReceivedTileBlock& block) {
   tile_block_mask |= 1U << block.index;
   if (block.is_last) sent_tile_block_count = block.index + 1;
-  lacks_late_tile |= block.omits_late_tile;
+  reports_late_tile |= block.reports_late_tile;
 }
 
 void PendingFrame::add_units(const ReceivedLayer& layer, FrameUnits& stream) {

@@ -30,7 +30,7 @@ struct PendingFrame {
   std::vector<PendingTile> tiles = {};  // One for each of frame.tiles.
   std::uint32_t tile_block_mask = 0;    // Bit B: tile block B has arrived.
   int sent_tile_block_count = 0;        // 0 until the last one arrives.
-  bool lacks_late_tile = false;         // The relay did not get it in time.
+  bool reports_late_tile = false;       // See BlockHeader.
 
   // Both return false for a duplicate.
   bool add_layer(const ReceivedLayer& layer);

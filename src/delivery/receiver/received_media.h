@@ -41,7 +41,7 @@ struct ReceivedTileBlock {
   FrameId base_frame_id;
   std::uint8_t index = 0;
   bool is_last = false;
-  bool omits_late_tile = false;
+  bool reports_late_tile = false;
 };
 
 // What one packet completed; usually nothing.

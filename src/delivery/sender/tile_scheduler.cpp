@@ -53,8 +53,8 @@ std::optional<ScheduledTiles> TileScheduler::poll_block(TimePoint now, const Fra
                                                                   : limits.playout_deadline);
   const bool is_last =
       awaited.count == 0 || is_late || frame.block_count + 1 == max_tile_block_count;
-  const bool omits_late_tile = is_last && awaited.count > 0;
-  if (omits_late_tile) {
+  if (is_last && awaited.count > 0) {
+    missed_tiles_.push_back({frame.index, awaited.tiles});
     find_ready_tiles(store, limits, true, selector, frame);
     awaited = {};
   }
@@ -79,7 +79,7 @@ std::optional<ScheduledTiles> TileScheduler::poll_block(TimePoint now, const Fra
   header.frame_id = store.get_frames()[frame.index].frame_id;
   header.tile_block_index = frame.block_count++;
   header.is_last = is_last;
-  header.omits_late_tile = omits_late_tile;
+  header.reports_late_tile = is_last && take_late_tiles(store);
   for (const TileUnits& tile : tile_units_) {
     TileReference& reference = references_[tile.tile_id];
     if (reference.frame_number >= frame.number) continue;
@@ -116,6 +116,24 @@ bool TileScheduler::has_recent_loss() const {
   return std::ranges::any_of(references_, [&](const TileReference& reference) {
     return reference.frame_number + 2 >= frame_number_ && reference.tracker.has_recent_loss();
   });
+}
+
+// Returns true if a tile that a closed frame missed has arrived since. One that never does, as
+// after a crash, is no reason for a longer playout delay.
+bool TileScheduler::take_late_tiles(const FrameStore& store) {
+  bool has_late_tile = false;
+  std::erase_if(missed_tiles_, [&](const MissedTiles& missed) {
+    if (!store.get_frames().contains(missed.frame_index)) return true;
+    const StoredFrame& frame = store.get_frames()[missed.frame_index];
+    const bool has_arrived = std::ranges::any_of(frame.tiles, [&](const StoredFrame& tile) {
+      return (missed.tiles & get_tile_bit(tile.tile_id)) != 0 &&
+             tile.prefix_layer_count > trunk_layer_count &&
+             tile.arrival_time < frame.local_capture_time + max_frame_age;
+    });
+    has_late_tile |= has_arrived;
+    return has_arrived;
+  });
+  return has_late_tile;
 }
 
 // A tile is ready once it has the layers of its choice. While is_closing, its trunk suffices.
@@ -170,6 +188,7 @@ TileScheduler::AwaitedTiles TileScheduler::find_awaited_tiles(const TileOffer& o
         is_box_covered(tile->box, boxes_))
       continue;
     ++awaited.count;
+    awaited.tiles |= get_tile_bit(tile_id);
     if (choice) awaited.size += choice->costs[size_resource];
   }
   return awaited;

@@ -71,7 +71,12 @@ class TileScheduler {
   // The tiles that a frame still waits for.
   struct AwaitedTiles {
     int count = 0;
+    TileMask tiles = 0;
     double size = 0;  // Expected.
+  };
+  struct MissedTiles {
+    std::uint64_t frame_index = 0;
+    TileMask tiles = 0;
   };
   // What the viewer's decoder will hold of one tile.
   struct TileReference {
@@ -84,6 +89,7 @@ class TileScheduler {
     std::uint32_t delta_layer_mask = 0;
   };
 
+  bool take_late_tiles(const FrameStore& store);
   void find_ready_tiles(const FrameStore& store, const TileLimits& limits, bool is_closing,
                         SliceSelector& selector, OpenFrame& frame);
   AwaitedTiles find_awaited_tiles(const TileOffer& offer, const SliceSelector& selector,
@@ -95,6 +101,7 @@ class TileScheduler {
                 const OpenFrame& frame, BlockHeader& header);
 
   std::vector<OpenFrame> frames_;
+  std::vector<MissedTiles> missed_tiles_;
   std::uint64_t frame_number_ = 1;
   std::vector<TileReference> references_;  // By tile id.
 

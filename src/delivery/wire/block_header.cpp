@@ -216,7 +216,8 @@ using LayerRoles = std::array<std::optional<LayerRole>, max_layer_count>;
 void write_tiles(ByteWriter& writer, const BlockHeader& header) {
   writer.write<std::uint64_t>(header.frame_id.stream_id);
   write_capture_time(writer, header.frame_id.capture_time);
-  writer.write_varint(*header.tile_block_index << 2 | header.omits_late_tile << 1 | header.is_last);
+  writer.write_varint(*header.tile_block_index << 2 | header.reports_late_tile << 1 |
+                      header.is_last);
   writer.write_varint(header.tiles.size());
   LayerRoles roles;
   std::size_t layer_offset = 0, unit_index = 0, hint_offset = 0;
@@ -277,7 +278,7 @@ bool read_tiles(ByteReader& reader, BlockHeader& header) {
   header.frame_id = {reader.read<std::uint64_t>(), read_capture_time(reader)};
   const int position = reader.read_varint<std::uint8_t>(4 * max_tile_block_count - 1);
   header.tile_block_index = static_cast<std::uint8_t>(position >> 2);
-  header.omits_late_tile = (position & 2) != 0;
+  header.reports_late_tile = (position & 2) != 0;
   header.is_last = (position & 1) != 0;
   header.tiles.resize(reader.read_varint<std::size_t>(max_tile_count - 1));
   LayerRoles roles;

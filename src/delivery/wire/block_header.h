@@ -60,7 +60,8 @@ struct BlockHeader {
   // frame, only is_last applies, and no layer has a voxel_size.
   std::vector<Tile> tiles;
   std::optional<std::uint8_t> tile_block_index;  // Counts the tile blocks of the frame.
-  bool omits_late_tile = false;
+  // A tile of an earlier frame has reached the relay too late for this viewer's playout time.
+  bool reports_late_tile = false;
 };
 
 // Replaces the contents of output.

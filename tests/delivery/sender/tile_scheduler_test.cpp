@@ -138,6 +138,7 @@ TEST_F(TileSchedulerTest, ThePointBudgetCoversAllTilesAndFavorsTheView) {
 TEST_F(TileSchedulerTest, ADeadTileCostsOnlyItsRegionAndASpareReplacesIt) {
   run_for(1500ms);
   const DecodedFrame before = run_for(200ms).back();
+  const Duration age = session_.played_frames.back().age;
   const Tile dead_tile = plan_.back();
   plan_.pop_back();
   const std::vector<DecodedFrame> frames = run_for(600ms);
@@ -148,6 +149,7 @@ TEST_F(TileSchedulerTest, ADeadTileCostsOnlyItsRegionAndASpareReplacesIt) {
       EXPECT_GT(frame.tiles.at(tile_id).delta_count, 0);
     }
   }
+  EXPECT_LT(summary_.max_age, age + 10ms);
   // The base layer is upsampled where it is displayed.
   EXPECT_EQ(frames.back().tiles.size(), 3);
   EXPECT_EQ(frames.back().column_levels[42], 2);
@@ -155,6 +157,7 @@ TEST_F(TileSchedulerTest, ADeadTileCostsOnlyItsRegionAndASpareReplacesIt) {
   plan_.push_back({9, 2, dead_tile.min, dead_tile.end});
   run_for(200ms);
   for (const DecodedFrame& frame : run_for(300ms)) EXPECT_EQ(frame.column_levels[42], 0);
+  EXPECT_LT(summary_.max_age, age + 10ms);
 }
 
 TEST_F(TileSchedulerTest, ALateTileDelaysNoFrameAndReturnsAsThePlayoutDelayGrows) {

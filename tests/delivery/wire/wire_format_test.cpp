@@ -112,7 +112,7 @@ TEST(BlockHeader, ATileBlockRoundTripsAndRepeatsNoRole) {
   BlockHeader header{.frame_id = {9, test_start_time},
                      .is_last = true,
                      .tile_block_index = max_tile_block_count - 1,
-                     .omits_late_tile = true};
+                     .reports_late_tile = true};
   const LayerRole track_role{LayerKind::ColorTrack, 1, 0, 2, 2};
   for (TileId id = 1; id <= 20; ++id) {
     header.tiles.push_back(
@@ -132,7 +132,7 @@ TEST(BlockHeader, ATileBlockRoundTripsAndRepeatsNoRole) {
   EXPECT_EQ(parsed.tiles, header.tiles);
   EXPECT_EQ(parsed.hints, header.hints);
   EXPECT_EQ(parsed.units.back().role, track_role);
-  EXPECT_TRUE(parsed.is_last && parsed.omits_late_tile &&
+  EXPECT_TRUE(parsed.is_last && parsed.reports_late_tile &&
               parsed.tile_block_index == header.tile_block_index);
   serialize_block_header(parsed, reserialized);
   EXPECT_EQ(reserialized, bytes);
