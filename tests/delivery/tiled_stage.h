@@ -63,6 +63,12 @@ class TiledStage {
     return std::make_shared<const EncodedLayer>(std::move(layer));
   }
 
+  // Returns a frame of the base layer's stream with all layers.
+  FrameLayers encode_whole_frame(int frame_index) {
+    return *whole_encoder_.encode(make_voxels(frame_index), grid,
+                                  {.capture_time = get_test_capture_time(frame_index)});
+  }
+
   // Each tile id has its own encoder.
   FrameLayers encode_tile(int frame_index, const Tile& tile, Duration time_offset = {}) {
     const FrameEncoderOptions options{.stream_id = 100U + tile.id,
@@ -79,6 +85,8 @@ class TiledStage {
 
  private:
   SharedLayer base_layer_;
+  FrameEncoder whole_encoder_{
+      {.stream_id = 1, .voxels_per_slice = 6000, .cell_level = 4, .has_fast_forms = true}};
   std::map<TileId, FrameEncoder> encoders_;
 };
 

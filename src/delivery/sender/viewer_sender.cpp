@@ -120,6 +120,11 @@ TimePoint ViewerSender::queue_waiting_frame(TimePoint now) {
   const RingBuffer<StoredFrame>& frames = store_->get_frames();
   if (frames.contains(waiting.index) && is_frame_sendable(now, frames[waiting.index])) {
     const StoredFrame& frame = frames[waiting.index];
+    if (is_level_unknown_ && frame.prefix_layer_count >= get_target_layer_count(frame)) {
+      is_level_unknown_ = false;
+      level_selector_.add_frame(frame, 1);
+      divide_budget();
+    }
     if (frame.prefix_layer_count >= get_target_layer_count(frame)) choose_slices(waiting);
     if (frame.prefix_layer_count < get_target_layer_count(frame)) {
       if (!waiting.is_base_layer_queued) {
@@ -224,6 +229,7 @@ Backlog ViewerSender::get_backlog(TimePoint now, const StoredFrame& frame) const
 }
 
 int ViewerSender::get_target_layer_count(const StoredFrame& frame) const {
+  if (is_level_unknown_) return std::min<int>(options_.layer_limit, frame.layers[0]->layer_count);
   const int layer_count = slice_layer_count_ > 0
                               ? slice_layer_count_
                               : static_cast<int>(std::ceil(level_selector_.get_level()));
@@ -234,6 +240,7 @@ void ViewerSender::update_level(std::uint64_t frame_index) {
   const StoredFrame& frame = store_->get_frames()[frame_index];
   const bool was_tiled = std::exchange(is_tiled_, has_tiles(frame));
   if (is_tiled_ != was_tiled) slice_layer_count_ = 0;
+  is_level_unknown_ = was_tiled && !is_tiled_;
   const CostSample sample =
       is_tiled_ ? CostSample{&frame} : find_cost_sample(store_->get_frames(), frame_index);
   is_detail_arriving_ =
@@ -371,9 +378,9 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
     return queue_base_layer(frame_index, !has_detail);
   }
   if (tile_scheduler_ && is_newest) tile_scheduler_->skip_frame();
-  const bool needs_detail = is_newest && frame_index >= first_detail_index_ &&
-                            level_selector_.get_level() >= 2 && get_target_layer_count(frame) > 1 &&
-                            is_detail_arriving_;
+  const bool needs_detail =
+      is_newest && frame_index >= first_detail_index_ && get_target_layer_count(frame) > 1 &&
+      (is_level_unknown_ || (level_selector_.get_level() >= 2 && is_detail_arriving_));
   const bool has_detail =
       needs_detail && budget_.get_detail_limit(backlog) >=
                           level_selector_.get_mean_size(2) - level_selector_.get_mean_size(1);

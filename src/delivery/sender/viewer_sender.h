@@ -84,7 +84,9 @@ class ViewerSender final : public SenderBase {
       slice_selector_;  // Null until the viewer sends a head pose, or gets tiles.
   std::unique_ptr<TileScheduler> tile_scheduler_;  // Null until a frame has tiles.
   TimePoint tile_poll_time_ = no_timeout;
-  bool is_tiled_ = false;        // The newest frame is.
+  bool is_tiled_ = false;  // The newest frame is.
+  // The newest frame follows one with tiles, so the level waits for the costs of its layers.
+  bool is_level_unknown_ = false;
   double max_parity_count_ = 0;  // For all blocks of a frame.
   SliceLimits slice_limits_;
   // The layers that the slices' rungs need. 0 while level_selector_'s level applies to all slices.

@@ -27,7 +27,11 @@ class TileSchedulerTest : public testing::Test {
  protected:
   TileSchedulerTest() {
     session_.make_layers = [this](int frame_index) {
-      std::vector<DelayedLayer> layers = {{stage_.encode_base_layer(frame_index)}};
+      std::vector<DelayedLayer> layers;
+      for (const SharedLayer& layer : is_whole_
+                                          ? stage_.encode_whole_frame(frame_index)
+                                          : FrameLayers{stage_.encode_base_layer(frame_index)})
+        layers.push_back({layer, layer->layer_index * 2ms});
       for (const Tile& tile : plan_) {
         const Duration delay = delays_.contains(tile.id) ? delays_[tile.id] : tile.id % 4 * 3ms;
         for (const SharedLayer& layer : stage_.encode_tile(frame_index, tile, time_offset_)) {
@@ -57,6 +61,7 @@ class TileSchedulerTest : public testing::Test {
   TiledStage stage_;
   std::vector<Tile> plan_ = TiledStage::make_plan(4);
   std::map<TileId, Duration> delays_;
+  bool is_whole_ = false;  // The base layer's stream has all layers.
   Duration time_offset_{};
   int tile_layer_count_ = max_layer_count;
   TestSession session_;
@@ -117,11 +122,13 @@ TEST_F(TileSchedulerTest, ANarrowLinkGoesToTheTileInViewAndFollowsAHeadTurn) {
   session_.head_pose = TiledStage::face_position(0.4F);
   const DecodedFrame before = run_for(2s).back();
   EXPECT_LE(before.column_levels[6], 1);
+  EXPECT_TRUE(before.tiles.contains(1));
   EXPECT_FALSE(before.tiles.contains(4));
   EXPECT_LT(summary_.downlink_mbps, 0.7);
   session_.head_pose = TiledStage::face_position(2.7F);
   const DecodedFrame after = run_for(300ms).back();
   EXPECT_LE(after.column_levels[42], 1);
+  EXPECT_TRUE(after.tiles.contains(4));
   EXPECT_FALSE(after.tiles.contains(1));
 }
 
@@ -182,6 +189,28 @@ TEST_F(TileSchedulerTest, AChangeOfPlanLowersNoRegion) {
     for (const DecodedFrame& frame : frames)
       EXPECT_EQ(std::ranges::max(frame.column_levels), 0) << frame.index;
     EXPECT_EQ(frames.back().tiles.size(), tile_count);
+  }
+}
+
+TEST_F(TileSchedulerTest, AChangeBetweenOneStreamAndTilesLowersNoRegion) {
+  const auto expect_detail = [&](Duration duration) {
+    for (const DecodedFrame& frame : run_for(duration))
+      EXPECT_EQ(std::ranges::max(frame.column_levels), 0) << frame.index;
+    EXPECT_LT(summary_.max_interval, 80ms);
+  };
+  is_whole_ = true;
+  plan_.clear();
+  run_for(1500ms);
+  for (const std::optional<HeadPose>& pose :
+       {std::optional<HeadPose>(), std::optional(HeadPose{{1.5F, 1.5F, 0.1F}, {0, -1, 0}})}) {
+    session_.head_pose = pose;
+    plan_ = TiledStage::make_plan(3);
+    expect_detail(100ms);
+    is_whole_ = false;
+    expect_detail(500ms);
+    is_whole_ = true;
+    plan_.clear();
+    expect_detail(500ms);
   }
 }
 

@@ -51,7 +51,9 @@ void plan_jobs(const BlockHeader& header) {
                                                                 .hints = header.hints};
   // A PlayoutBuffer decodes no frame without a base layer in key form.
   if (pending.frame.units.empty() || pending.frame.units[0].layer_index > 0)
-    pending.frame.units.insert(pending.frame.units.begin(), {.point_count = 100, .role = {.node_level = 4, .upsampling_depth = 3}});
+    pending.frame.units.insert(
+        pending.frame.units.begin(),
+        {.point_count = 100, .role = {.node_level = 4, .upsampling_depth = 3}});
   if (pending.frame.units[0].form != Form::Key) return;
   for (const FrameUnit& unit : pending.frame.units) pending.layer_mask |= 1U << unit.layer_index;
   JobPlanner planner;
