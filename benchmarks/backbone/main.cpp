@@ -12,6 +12,7 @@
 #include "backbone/stage_subscriber.h"
 #include "fanout/relay_fixture.h"
 #include "runtime/clock.h"
+#include "runtime/port_allocator.h"
 #include "security/credentials.h"
 #include "security/tickets.h"
 #include "timing/duration_histogram.h"
@@ -137,11 +138,13 @@ class Benchmark {
       : options_(options),
         frame_count_(from_seconds(options.duration_s) / workload_frame_interval) {
     const CertifiedKey authority = get_value(create_certificate_authority("benchmark"));
+    PortAllocator ports;
     const auto add_nodes = [&](Role role, int count) {
       for (int index = 0; index < count; ++index) {
         const NodeName name = fmt::format("{}-{:02}", get_role_name(role), index);
-        membership_.nodes.push_back(
-            {.name = name, .role = role, .address = find_free_loopback_address()});
+        membership_.nodes.push_back({.name = name,
+                                     .role = role,
+                                     .address = get_value(ports.allocate_address("127.0.0.1"))});
         credentials_[name] = {authority.certificate_pem,
                               get_value(issue_certificate(authority, {role, name}))};
       }

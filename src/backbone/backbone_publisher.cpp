@@ -358,6 +358,8 @@ void BackbonePublisher::update_sender(const Stage& stage, Subscription& subscrip
                                                                            : 0);
   } else {
     sender->set_layer_limit(subscription.get_tile_layer_count(tile_id));
+    // An archive stores no fast form, and those of tiles would take much of the venue's uplink.
+    sender->set_omits_fast_forms(!is_relay && request.is_tile_only());
     sender->set_offered_layer_count(is_relay ? subscription.get_offered_tile_layer_count(tile_id)
                                              : 0);
   }

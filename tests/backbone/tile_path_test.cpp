@@ -26,14 +26,15 @@ class StreamSource : public ConnectionHandler, private BackbonePublisher::Listen
     if (!timebase_.is_synchronized()) return;
     const std::uint8_t layer_count = tile_id == 0 ? 1 : tile_layer_count;
     for (std::uint8_t index = 0; index < layer_count; ++index) {
-      publisher.publish_layer(now, timebase_.get_cluster_time(now), "main",
-                              std::make_shared<EncodedLayer>(EncodedLayer{
-                                  .frame_id = {stream_id_, capture_time},
-                                  .layer_index = index,
-                                  .layer_count = layer_count,
-                                  .full_layer_count = layer_count,
-                                  .slices = {{.key_payload = Bytes(100 + 1000 * index)}},
-                                  .tile_id = tile_id}));
+      publisher.publish_layer(
+          now, timebase_.get_cluster_time(now), "main",
+          std::make_shared<EncodedLayer>(EncodedLayer{
+              .frame_id = {stream_id_, capture_time},
+              .layer_index = index,
+              .layer_count = layer_count,
+              .full_layer_count = layer_count,
+              .slices = {{.key_payload = Bytes(100 + 1000 * index), .fast_payload = Bytes(10)}},
+              .tile_id = tile_id}));
     }
   }
 
@@ -99,6 +100,7 @@ class LayerTap : public ConnectionHandler {
       duplicate_count += stream.layers >> layer.layer_index & 1;
       stream.layers |= 1U << layer.layer_index;
       stream.last_arrival_time = now;
+      fast_unit_count += std::ranges::count(layer.units, Form::Fast, &FrameUnit::form);
     }
   }
   void handle_closed(TimePoint now, ConnectionId, const Error&) override {
@@ -120,6 +122,7 @@ class LayerTap : public ConnectionHandler {
                            .tile_layer_limits = TileLayerLimits(max_layer_count)};
   std::map<ClusterTime, std::map<TileId, Stream>> frames;
   int duplicate_count = 0;
+  std::ptrdiff_t fast_unit_count = 0;
 
  private:
   UpstreamLink link_;
@@ -384,6 +387,15 @@ TEST_F(TilePathTest, RelaysTakeOnlyTheLayersThatAreNeededBelowThem) {
   for (const auto& tap : taps) tap->request = {.stage = "main", .level = SubscriptionLevel::Base};
   settle_tree(5s);
   EXPECT_FALSE(get_tile_source(1).publisher.has_tile_subscriber("main"));
+}
+
+TEST_F(TilePathTest, TileEncoderSendsAnArchiveNoFastForm) {
+  LayerTap archive(network.add_host({"archive", Role::Archive, "near"}), get_tile_encoder(1));
+  archive.request.level = SubscriptionLevel::None;
+  run_frames(1s);
+  EXPECT_EQ(archive.frames[capture_times[10]][1].layers, (1U << tile_layer_count) - 1);
+  EXPECT_EQ(archive.fast_unit_count, 0);
+  EXPECT_GT(get_child_tap().fast_unit_count, 0);
 }
 
 TEST_F(TilePathTest, RelayThatMissedAHoldGetsNoLaterTile) {

@@ -19,10 +19,10 @@ constexpr Duration base_only_backlog = 250ms;
 // subscriber that lacks CPU or bandwidth loses such bursts, and can shed only detail.
 constexpr double max_excess_parity_row_count = 2;
 
-double compute_wire_size(const EncodedLayer& layer) {
+double compute_wire_size(const EncodedLayer& layer, std::span<const Form> forms) {
   std::size_t size = 0;
   for (const EncodedSlice& slice : layer.slices) {
-    for (const Form form : all_forms) size += slice.get_payload(form).size();
+    for (const Form form : forms) size += slice.get_payload(form).size();
   }
   return static_cast<double>(size) / payload_fraction;
 }
@@ -133,7 +133,9 @@ bool BackboneSender::admit_layer(TimePoint now, const LayerArrival& arrival, dou
 void BackboneSender::add_layer(TimePoint now, const LayerArrival& arrival) {
   const EncodedLayer& layer =
       *store_->get_frames()[arrival.frame_index].layers[arrival.layer_index];
-  const double size = compute_wire_size(layer);
+  static_assert(all_forms.back() == Form::Fast);
+  const auto forms = std::span(all_forms).first(all_forms.size() - omits_fast_forms_);
+  const double size = compute_wire_size(layer, forms);
   if (!is_layer_within_backlog_limit(now, layer) || !admit_layer(now, arrival, size)) return;
   if (open_block_ && (open_block_->frame_index != arrival.frame_index ||
                       open_block_->layer_end != layer.layer_index))
@@ -145,8 +147,7 @@ void BackboneSender::add_layer(TimePoint now, const LayerArrival& arrival) {
     close_time_ = std::max(close_time_, now + 1us);
   }
   for (int slice_index = 0; slice_index < std::ssize(layer.slices); ++slice_index) {
-    for (const Form form : all_forms)
-      open_block_->add_unit(make_frame_unit(layer, slice_index, form));
+    for (const Form form : forms) open_block_->add_unit(make_frame_unit(layer, slice_index, form));
   }
   open_block_size_ += size;
   open_block_->is_last =

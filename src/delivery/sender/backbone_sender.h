@@ -19,6 +19,7 @@ class BackboneSender final : public SenderBase {
   // While the layer limit is lower than layer_count, sends a FrameNotice for each frame of which
   // the store has that many layers, or all. With a layer_count of 0, requests are ignored too.
   void set_offered_layer_count(int layer_count) { offered_layer_count_ = layer_count; }
+  void set_omits_fast_forms(bool omits_fast_forms) { omits_fast_forms_ = omits_fast_forms; }
   // Queues the requested layers that are stored and offered. Call send_pending() afterwards.
   void handle_request(TimePoint now, const FrameRequest& request);
 
@@ -38,6 +39,7 @@ class BackboneSender final : public SenderBase {
   Transport& transport_;
   ConnectionId connection_;
   int offered_layer_count_ = 0;
+  bool omits_fast_forms_ = false;
   std::optional<std::uint64_t> announced_frame_index_;  // Of the last FrameNotice.
   BackbonePacer pacer_;
   BackboneRateLimit rate_limit_;
