@@ -31,6 +31,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [outside-world](outside-world.md) | Dual-stack networks, truncated DNS answers, load balancers and WebXR events |
 | [marker-poses](marker-poses.md) | Every camera's pose and the floor, without a first guess |
 | [realsense-driver](realsense-driver.md) | An optional program, and exposure times across the wrap of a camera's clock |
+| [video-rendering](video-rendering.md) | Drawing a 2D video on the CPU, and feeding ffmpeg |
 | [calibration-verdict](calibration-verdict.md) | Reporting wrong poses, units and empty cameras without a majority |
 | [command-log](command-log.md) | Signed commands ordered by their parents, and which frames were on air |
 | [stage-commands](stage-commands.md) | Stamps, the times of commands, and the migration of stage histories |

@@ -83,9 +83,8 @@ std::string describe_survey_progress(const MarkerSurveyState& state) {
   for (std::size_t index = 0; index < state.names.size(); ++index) {
     if (state.cameras[index].quality != PoseQuality::Precise) pending_indexes.push_back(index);
   }
-  const std::string counts =
-      fmt::format("{} of {} poses are precise", state.names.size() - pending_indexes.size(),
-                  state.names.size());
+  std::string counts = fmt::format("{} of {} poses are precise",
+                                   state.names.size() - pending_indexes.size(), state.names.size());
   if (pending_indexes.empty()) return counts;
   std::ranges::stable_sort(pending_indexes, {},
                            [&](std::size_t index) { return state.cameras[index].quality; });

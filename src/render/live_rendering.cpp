@@ -138,7 +138,7 @@ Result<RenderSummary> render_live_stage(Viewer& viewer, const RenderOptions& opt
     VOXCAST_RETURN_IF_ERROR(view);
     viewer.set_head_pose(make_head_pose(*view, options.picture));
   }
-  const Result<RenderSummary> summary = (*writer)->finish_video();
+  Result<RenderSummary> summary = (*writer)->finish_video();
   if (summary && state == ViewerState::Denied)
     return make_error(ErrorCode::PermissionDenied,
                       "the video ends early: " + make_viewer_error(viewer.get_status()).message);
