@@ -198,5 +198,19 @@ TEST_F(TileTest, AnEmptyTileHidesTheBaseLayer) {
   EXPECT_TRUE(decode_frame(decoder_, make_tiled_frame(base_, tiles)).empty());
 }
 
+TEST_F(TileTest, ATileHasFastFormsOnlyOfItsCoarseLayers) {
+  const auto find_finest_fast_level = [&](const std::optional<Tile>& tile) {
+    FrameEncoder encoder({.cell_level = 4, .has_fast_forms = true});
+    int level = 4;
+    for (const SharedLayer& layer : encode_frame(encoder, voxels_, {.tile = tile})) {
+      if (!layer->slices[0].fast_payload.empty())
+        level = std::min<int>(level, layer->role.node_level);
+    }
+    return level;
+  };
+  EXPECT_EQ(find_finest_fast_level(std::nullopt), 0);
+  EXPECT_EQ(find_finest_fast_level(first_plan[0]), 1);
+}
+
 }  // namespace
 }  // namespace voxcast

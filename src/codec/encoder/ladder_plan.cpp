@@ -138,8 +138,10 @@ FormPlan plan_forms(const LadderParameters& parameters, std::span<const LayerPla
     if (is_track && (is_popular || !parameters.is_large_live_frame) &&
         (delta_point_count += is_counted ? point_count : 0) <= options.max_delta_point_count)
       forms.delta_layers |= 1U << index;
-    // Predicting points takes longer than reading their exact geometry in fast form.
-    if (options.has_fast_forms && !layer.role.is_predicted && point_count <= max_fast_point_count &&
+    // Predicting points takes longer than reading their exact geometry in fast form. A tile passes
+    // the limits on its counts, but the fast forms of its top layers would triple its bytes.
+    if (options.has_fast_forms && !layer.role.is_predicted &&
+        (is_popular || !parameters.is_large_live_frame) && point_count <= max_fast_point_count &&
         source.levels[layer.exact_level + 1].node_count <= max_fast_node_count)
       forms.fast_layers |= 1U << index;
   }
