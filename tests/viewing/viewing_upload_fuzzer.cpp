@@ -11,7 +11,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (!records) return 0;
   merge_records(*records);
   const nlohmann::json summary = summarize_show({}, *records);
-  if (summary["viewing_count"] != describe_viewings(*records, {}).size()) std::abort();
+  if (summary.value("viewing_count", 0U) + summary.value("refused_viewer_count", 0U) !=
+      describe_viewings(*records, {}).size()) {
+    std::abort();
+  }
   if (format_viewings_csv(*records, {}).empty()) std::abort();
   return 0;
 }
