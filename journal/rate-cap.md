@@ -22,3 +22,13 @@ Admission is unchanged, since P5 prefers less detail to a refusal. `status` stat
 
 The rate comes from the encoders, as the top rung in delta form plus packet headers. Relays cannot know it before the doors open: without viewers they subscribe to no
 detail. A tiled stage's rate is the base stream's plus every encoder's tile. The figure is an upper bound for viewers with head poses or slow links, and omits repairs.
+
+The meter first sat in the spool's path. A cluster without archive nodes then had no rate, and a stage that nobody watched had that of its base layers, which is the very error
+that this figure is to prevent. It now sees every published layer, counts only the frames with the most layers, and gives no figure for base layers alone.
+
+On real processes, one run each:
+
+| Case | Result |
+|---|---|
+| A small scene, a 1,000 Mbit/s relay | `status`: 430 viewers, or 106 at 9.3 Mbit/s on the wire. `watch` received 8.8 to 9.1 Mbit/s of messages at all 12 layers |
+| A stage of 23.5 Mbit/s, tickets capped at 4 and 2 Mbit/s, for 8 s | 3.5 and 1.9 Mbit/s by their records' bytes |

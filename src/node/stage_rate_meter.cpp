@@ -1,5 +1,7 @@
 #include "node/stage_rate_meter.h"
 
+#include <algorithm>
+
 #include <nlohmann/json.hpp>
 
 #include "codec/ladder.h"
@@ -10,36 +12,50 @@ namespace {
 
 constexpr Duration window_duration = 5s;
 constexpr Duration min_measured_duration = 500ms;
+constexpr std::size_t max_incomplete_frame_count = 16;
 
 }  // namespace
 
 void StageRateMeter::add_layer(TimePoint now, const StageName& stage, const SharedLayer& layer) {
-  Stream& stream = streams_[{stage, layer->tile_id != 0}];
-  if (layer->layer_index == 0) stream.layers.clear();
-  if (layer->layer_index != stream.layers.size()) return;
-  stream.layers.push_back(layer);
-  if (stream.layers.size() < layer->layer_count) return;
-  const DecodedSlices slices = select_rung(stream.layers, layer->layer_count);
-  stream.frame_sizes.emplace_back(now, get_rung_cost(stream.layers, slices, Form::Delta).size);
-  stream.layers.clear();
-  while (stream.frame_sizes.front().first < now - window_duration) stream.frame_sizes.pop_front();
+  auto& [frames, sizes] = streams_[{stage, layer->tile_id != 0}];
+  if (frames.size() > max_incomplete_frame_count) frames.erase(frames.begin());
+  std::vector<SharedLayer>& layers = frames[layer->frame_id.capture_time];
+  if (layer->layer_index != layers.size() ||
+      (!layers.empty() && layers[0]->frame_id != layer->frame_id))
+    return;
+  layers.push_back(layer);
+  if (layers.size() < layer->layer_count) return;
+  const DecodedSlices slices = select_rung(layers, layer->layer_count);
+  sizes.push_back({now, layer->layer_count, get_rung_cost(layers, slices, Form::Delta).size});
+  frames.erase(layer->frame_id.capture_time);
+  while (sizes.front().time < now - window_duration) sizes.pop_front();
 }
 
 nlohmann::json StageRateMeter::describe_rates(TimePoint now) const {
   nlohmann::json rates = nlohmann::json::array();
   for (const auto& [key, stream] : streams_) {
     const auto& [stage, is_tile] = key;
-    const auto& sizes = stream.frame_sizes;
-    if (sizes.empty() || sizes.back().first < now - window_duration / 2) continue;
-    const Duration duration = sizes.back().first - sizes.front().first;
+    const std::deque<FrameSize>& sizes = stream.frame_sizes;
+    if (sizes.empty() || sizes.back().time < now - window_duration / 2) continue;
+    const Duration duration = sizes.back().time - sizes.front().time;
     if (duration < min_measured_duration) continue;
-    double size = 0;
-    for (std::size_t index = 1; index < sizes.size(); ++index)
-      size += static_cast<double>(sizes[index].second);
+    const int layer_count = std::ranges::max(sizes, {}, &FrameSize::layer_count).layer_count;
+    double total_size = 0, frame_count = 0;
+    for (const FrameSize& frame : sizes) {
+      if (frame.layer_count < layer_count) continue;
+      total_size += static_cast<double>(frame.size);
+      ++frame_count;
+    }
+    const double rate = to_wire_rate(total_size / frame_count, duration / (std::ssize(sizes) - 1));
     if (rates.empty() || rates.back()["name"] != stage)
-      rates.push_back({{"name", stage}, {"stream_mbps", 0}, {"tile_mbps", 0}});
-    rates.back()[is_tile ? "tile_mbps" : "stream_mbps"] =
-        to_megabits_per_second(to_wire_rate(size, duration) - (is_tile ? fixed_overhead_rate : 0));
+      rates.push_back(
+          {{"name", stage}, {"stream_mbps", 0}, {"tile_mbps", 0}, {"has_detail", false}});
+    if (is_tile) {
+      rates.back()["tile_mbps"] = to_megabits_per_second(rate - fixed_overhead_rate);
+    } else {
+      rates.back().update(
+          {{"stream_mbps", to_megabits_per_second(rate)}, {"has_detail", layer_count > 1}});
+    }
   }
   return rates;
 }

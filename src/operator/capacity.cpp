@@ -9,17 +9,19 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Returns 0 while no encoder publishes the stage.
+// Returns 0 while no encoder publishes the stage's detail.
 double compute_viewer_mbps(const StageRecord& stage, const Json& nodes) {
   double stream_mbps = 0, tile_mbps = 0;
+  bool has_detail = false;
   for (const Json& node : nodes) {
     for (const Json& rate : node.value("stage_rates", Json::array())) {
       if (rate["name"] != stage.name) continue;
       stream_mbps = std::max(stream_mbps, rate.value("stream_mbps", 0.0));
+      has_detail |= rate.value("has_detail", false);
       tile_mbps += rate.value("tile_mbps", 0.0);
     }
   }
-  const double full_mbps = stream_mbps + tile_mbps;
+  const double full_mbps = has_detail || tile_mbps > 0 ? stream_mbps + tile_mbps : 0;
   if (stage.max_viewer_mbps == 0) return full_mbps;
   return std::min(full_mbps, std::max(stage.max_viewer_mbps, stage.base_layer_cap_mbps));
 }

@@ -84,7 +84,7 @@ std::string format_stage(const Json& stage) {
 
 std::string describe_full_rate_capacity(const Json& stage) {
   if (stage.value("viewer_mbps", Json()).is_null())
-    return fmt::format("  unknown at the rate of stage {}, until it has frames\n",
+    return fmt::format("  unknown at the rate of stage {}, until it is watched or recorded\n",
                        get_text(stage, "name"));
   return fmt::format("  {} viewers at the {:.1f} Mbit/s of stage {}\n",
                      get_number(stage, "spare_full_rate_viewer_count"),

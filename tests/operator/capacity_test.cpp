@@ -7,13 +7,15 @@ namespace {
 
 using Json = nlohmann::json;
 
-// Stage main has two base encoders and two tiles, stage side one stream, and stage idle nothing.
+// Stage main has two base encoders and two tiles, stage side one stream, and stage idle only
+// base layers.
 Json compute_capacity(double main_cap_mbps) {
   Json status = Json::parse(R"({
     "stages": [{"name": "main"}, {"name": "side"}, {"name": "idle"}],
     "nodes": [
       {"stage_rates": [{"name": "main", "stream_mbps": 1, "tile_mbps": 0},
-                       {"name": "side", "stream_mbps": 2, "tile_mbps": 0}]},
+                       {"name": "side", "stream_mbps": 2, "tile_mbps": 0, "has_detail": true},
+                       {"name": "idle", "stream_mbps": 1, "tile_mbps": 0}]},
       {"stage_rates": [{"name": "main", "stream_mbps": 1, "tile_mbps": 0}]},
       {"stage_rates": [{"name": "main", "stream_mbps": 0, "tile_mbps": 9}]},
       {"stage_rates": [{"name": "main", "stream_mbps": 0, "tile_mbps": 10}]},

@@ -11,7 +11,7 @@ export interface ClusterStatus {
   /** Newest first. */
   events: { time_seconds: number; severity: Severity; message: string }[];
   spare_viewer_count: number;
-  /** Null while no stage has frames. */
+  /** Null while no stage is watched or recorded. */
   spare_full_rate_viewer_count: number | null;
   stages: StageSummary[];
   nodes: NodeStatus[];

@@ -6,6 +6,7 @@
 #include "node/roles/roles.h"
 #include "node/roles/threaded_spool.h"
 #include "node/roles/tile_status_json.h"
+#include "node/stage_rate_meter.h"
 #include "runtime/clock.h"
 #include "runtime/platform.h"
 #include "timing/frame_sampling.h"
@@ -188,8 +189,10 @@ class EncoderRole {
     process_.get_network().reserve_rig_threads(count_rig_threads(
         host_.get_membership(), stage.name, process_.get_node().encoder.thread_count));
     const auto emit_layer = [this, name = stage.name](const SharedLayer& layer) {
-      process_.get_loop().post(
-          [this, name, layer](TimePoint now) { node_.publish_layer(now, name, layer); });
+      process_.get_loop().post([this, name, layer](TimePoint now) {
+        node_.publish_layer(now, name, layer);
+        rate_meter_.add_layer(now, name, layer);
+      });
     };
     const auto handle_fusion = [this, name = stage.name](ClusterTime capture_time) {
       if (!is_frame_timed(capture_time)) return;
@@ -235,10 +238,9 @@ class EncoderRole {
     }
     return {{"stages", stages},
             {"tiles", tiles},
-            {"stage_rates", spool_.get_rate_meter().describe_rates(get_monotonic_time())},
             {"error", spool.write_status ? "" : "spool: " + spool.write_status.error().message},
             {"spools", spools},
-            {"stage_rates", spool_.get_rate_meter().describe_rates(get_monotonic_time())},
+            {"stage_rates", rate_meter_.describe_rates(get_monotonic_time())},
             {"spool_usage_ratio", spool.usage_ratio},
             {"spooled_segment_count", spool.segment_count},
             {"dropped_spool_segments_total", spool.dropped_segment_count},
@@ -264,6 +266,7 @@ class EncoderRole {
   std::map<StageName, std::weak_ptr<CapturePipeline>> pipelines_;
   WorkerPool background_worker_{1};
   ThreadedSpool spool_;
+  StageRateMeter rate_meter_;
   EncoderNode node_;
 };
 

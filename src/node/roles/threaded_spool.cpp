@@ -45,8 +45,6 @@ ThreadedSpool::~ThreadedSpool() {
 }
 
 void ThreadedSpool::record_media(TimePoint now, RecordedMedia media) {
-  if (const auto* layer = std::get_if<SharedLayer>(&media.content))
-    rate_meter_.add_layer(now, media.stage, *layer);
   loop_.post([this, now, media = std::move(media)](TimePoint) mutable {
     spool_.record_media(now, std::move(media));
   });

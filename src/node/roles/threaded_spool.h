@@ -3,7 +3,6 @@
 #include "archive/spool/spool.h"
 #include "archive/storage/file_disk.h"
 #include "node/node_process.h"
-#include "node/stage_rate_meter.h"
 #include "runtime/loop_thread.h"
 
 namespace voxcast {
@@ -23,14 +22,12 @@ class ThreadedSpool : public MediaRecorder {
     return status_.get_live_report_time(stage);
   }
   const SpoolStatus& get_status() const { return status_; }
-  const StageRateMeter& get_rate_meter() const { return rate_meter_; }
 
  private:
   EventLoop loop_;
   FileDisk disk_;
   Spool spool_;
   SpoolStatus status_;
-  StageRateMeter rate_meter_;
   std::optional<LoopThread> thread_;
 };
 
