@@ -55,7 +55,7 @@ namespace Voxcast
         [DllImport(Library)]
         public static extern void voxcast_viewer_get_status(ViewerHandle viewer, out ViewerStatus status);
         [DllImport(Library)]
-        public static extern Result voxcast_viewer_seek(ViewerHandle viewer, SeekOrigin origin, long offsetUs);
+        public static extern Result voxcast_viewer_seek(ViewerHandle viewer, TimelineOrigin origin, long offsetUs);
         [DllImport(Library)] public static extern void voxcast_viewer_set_paused(ViewerHandle viewer, int isPaused);
         [DllImport(Library)] public static extern void voxcast_viewer_go_live(ViewerHandle viewer);
         [DllImport(Library)] public static extern void voxcast_viewer_get_timeline(ViewerHandle viewer, out Timeline timeline);

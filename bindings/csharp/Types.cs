@@ -10,7 +10,7 @@ namespace Voxcast
     {
         Connecting, Playing, Full, Interrupted, OffAir, Ended, Denied, TooFar, Paused, Buffering, NoRecording
     }
-    public enum SeekOrigin { FromStart, BeforeLive }
+    public enum TimelineOrigin { FromStart, BeforeLive }
     public enum StageState { Rehearsal, Live, Hold, Ended }
 
     public sealed class VoxcastException : Exception

@@ -121,7 +121,7 @@ namespace Voxcast
         public void SwitchStage(string stage) => CheckResult(voxcast_viewer_switch_stage(handle, EncodeText(stage)));
 
         /// <summary>Leaves the live show, and plays its recording from the second that is offsetUs from origin.</summary>
-        public void Seek(SeekOrigin origin, long offsetUs) => CheckResult(voxcast_viewer_seek(handle, origin, offsetUs));
+        public void Seek(TimelineOrigin origin, long offsetUs) => CheckResult(voxcast_viewer_seek(handle, origin, offsetUs));
 
         /// <summary>Pausing a live viewer leaves the live show; resuming plays on from the recording.</summary>
         public void SetPaused(bool isPaused) => voxcast_viewer_set_paused(handle, isPaused ? 1 : 0);

@@ -78,11 +78,11 @@ static class BindingTest
         AssertTrue(!viewer.SetHeadPose(pose));
         viewer.ClearHeadPose();
 
-        AssertTrue(AssertThrows<VoxcastException>(() => viewer.Seek(SeekOrigin.FromStart, -1)).Result == Result.InvalidArgument);
+        AssertTrue(AssertThrows<VoxcastException>(() => viewer.Seek(TimelineOrigin.FromStart, -1)).Result == Result.InvalidArgument);
         AssertTrue(viewer.GetTimeline().IsLive && viewer.GetTimeline().CanRewind);
         viewer.SetPaused(true);
         WaitUntil(() => viewer.GetStatus().State == ViewerState.Paused && !viewer.GetTimeline().IsLive);
-        viewer.Seek(SeekOrigin.FromStart, 0);
+        viewer.Seek(TimelineOrigin.FromStart, 0);
         WaitUntil(() => viewer.GetTimeline().SeekCount == 2 && viewer.GetTimeline().DurationUs > 0);
         viewer.GoLive();
         WaitUntil(() => viewer.GetTimeline().IsLive);
