@@ -17,9 +17,9 @@ const JoinResponse example_response{
     .redirect = RelayContact{"n", "r", {"h", 80}, "u"},
     .pass = HandshakePass{5, ClusterTime(3us), "k"}};
 
-const Bytes example_bytes = {0x04, 0xac, 2, 3,   1, 's', 1,  1, 4,   6, 8, 0,   7,    2,   1,
-                             0,    0,    0, 0,   0, 0,   9,  0, 0,   0, 1, 't', 0xd0, 15,  1,
-                             1,    'n',  1, 'r', 1, 'h', 80, 1, 'u', 1, 5, 6,   1,    'k', 0};
+const Bytes example_bytes = {0x04, 0xac, 2,   3, 1,   's', 1, 1,   4, 6, 8, 0,   7,    2,  1, 0,
+                             0,    0,    0,   0, 0,   9,   0, 0,   0, 0, 1, 't', 0xd0, 15, 1, 1,
+                             'n',  1,    'r', 1, 'h', 80,  1, 'u', 1, 5, 6, 1,   'k',  0,  0};
 
 TEST(MessageCodec, MatchesTheFixedWireFormat) {
   EXPECT_EQ(serialize_message(example_response), example_bytes);
@@ -37,10 +37,10 @@ TEST(MessageCodec, RejectsEveryTruncationATrailingByteAndAnotherType) {
 }
 
 TEST(MessageCodec, RejectsValuesOutOfRange) {
-  EXPECT_TRUE(parse_message<SessionStatus>(Bytes{0x05, 0, 3, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}));
-  EXPECT_FALSE(parse_message<SessionStatus>(Bytes{0x05, 0, 4, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}))
+  EXPECT_TRUE(parse_message<SessionStatus>(Bytes{0x05, 0, 3, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}));
+  EXPECT_FALSE(parse_message<SessionStatus>(Bytes{0x05, 0, 4, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}))
       << "enum";
-  EXPECT_FALSE(parse_message<SessionStatus>(Bytes{0x05, 0, 3, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}))
+  EXPECT_FALSE(parse_message<SessionStatus>(Bytes{0x05, 0, 3, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}))
       << "bool";
   EXPECT_FALSE(parse_message<StageList>(Bytes{0x08, 0, 0, 0, 0xff, 0xff, 0xff, 0x7f})) << "count";
   EXPECT_FALSE(parse_message<ClockPing>(serialize_message(ClockPing{TimePoint::max()}))) << "time";
