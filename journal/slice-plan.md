@@ -25,7 +25,7 @@ This track is done; see [slices-in-the-codec](slices-in-the-codec.md). `benchmar
 Version 3 freezes with the release that first writes it, so A4 to A6 belong in one release.
 
 ## B. Relay and selection
-B1, B2, B4 and C3 are done, with the differences that [slice-selection](slice-selection.md) lists. B3 and C5 are not.
+B1, B2, B4 and C3 are done, with the differences that [slice-selection](slice-selection.md) lists. So are B3 for tiles, C1 and C4: see [tiles-to-viewers](tiles-to-viewers.md). C5, and slice order within one stream, are not.
 
 | | Step | Files | Check |
 |---|---|---|---|

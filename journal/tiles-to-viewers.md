@@ -1,0 +1,79 @@
+# Tiles from a relay to a viewer
+
+[slice-format](slice-format.md) sketched this path, and [docs/delivery.md](../docs/delivery.md#tiles) describes the result. Figures are simulated with `--coarse-content`, one seed each, unless stated.
+
+## Problem
+The offer, the selector, the block header, the playout buffer and the display gate knew one stream, whose layers arrive in order from one encoder. A tiled frame has up to 63 streams. They arrive at
+different times, their boxes move every few frames, and any of them may never come.
+
+## Decisions
+| Question | Choice | Reason |
+|---|---|---|
+| One selector for all slices, or a budget for each tile? | One set of prices, and a `StreamSelector` for each tile | At given prices a tile needs no other. So a tile that is new, late or a duplicate is chosen alone and matches its neighbors. A stage without tiles is the case of one stream |
+| What does an omitted tile cost? | The errors of its own layer 0, upsampled once | The base layer has no errors by region, and its cells are about as large |
+| Which tiles does a frame have? | Those that arrived lately, with the boxes in their layer 0 | A plan may be stale, and a spare takes a box without one. A gap between the boxes shows that a new tile is on its way |
+| How does a sender learn of a tile? | It polls every 4 ms while a frame is open | Twenty tiles arrive in about a hundred parts. Waking every viewer for each was estimated at more than the relay's whole CPU time for a viewer, and not built |
+| Who decides to stop waiting? | The relay, with a last block that may be empty | First the viewer was to stop at its playout time. But it cannot tell a late tile from a block that jitter delays, for which it should wait as it does for one stream |
+| A late tile after that block | It is not sent | It could not be displayed. Until then it follows the others in its own block |
+| Where is P1 checked for tiles? | With the gate's own `ReferenceChain`, on the client's thread; the gate enforces the result | The masks of 63 tiles are 16 KB. A `ScheduledFrame` is copied through a lock-free queue and between WebAssembly instances |
+| Loss reports | One mask of the tiles that were decoded as sent | The viewer cannot name a tile whose block header was lost |
+
+A tile's header takes under 45 bytes with three slices and three units, since roles are not repeated and voxel sizes are left out.
+
+## What went wrong
+- **A dead tile delayed everyone.** Each frame that the relay closed without a tile raised the viewer's playout delay. It now does so only once that tile has arrived after all.
+- **The selector chose layers that an overloaded tile did not emit.** The offer keeps the costs of every layer that it has seen. Viewers of the front row planned 85 KB and got 57. The bytes matched after the fix, and the good seconds stayed the same.
+- **The first frame after a return to one stream had only the base layer,** because the level had no costs yet. That frame now waits for all its layers.
+- **The least price of bytes** is relative to the size of the choice. With every tile omitted that is the base layer, and by arithmetic no tile of a large stage would then pay. A choice now counts as having all trunks.
+- **The selector's two thresholds were equal:** it spent 22% more bytes for 2.7% less loss, and saved them again for 1.8% more. A test showed it when the luma weight changed.
+
+## Good seconds in `ensemble_small.toml`
+The first run had 90.3%, and nearly all bad seconds lacked detail in the cohort `floor`: 15 to 40 Mbit/s with 1% loss, 50 ms of jitter and a varying rate. I suspected the tile blocks. But the same viewers had
+only 91% from one encoder without a CPU limit. Of a mean capacity of 25 Mbit/s, their payload was 8.
+
+The table is for 24 such viewers and 20 s of the first scene, without faults. Each row adds to those above.
+
+| Change | Tiles: good, %; payload, KB a frame | One stream: good, % |
+|---|---|---|
+| None | 78.7; 29 | 90.9 |
+| A repair round needs time for three times the jitter, not nine. Parity falls from 25% to 8% with tiles | 85.2; 35 | 92.2 |
+| Luma weighs 0.08, not 0.04. (0.02 cost 4.7 points; 0.16 gained 1.6 more for 1% of view error) | 87.5; 35 | |
+| The jitter before a train is not busy time | 91.9 | 97.9 |
+
+The last change needed a limit. A cellular link's bursts look like jitter too. These are means of three seeds for 18 viewers on the LTE trace, and 15 on busy Wi-Fi, in the arena at `cores_8`:
+
+| | LTE: good, %; luma, dB | Wi-Fi: good, %; switches a minute |
+|---|---|---|
+| Before | 85.5; 30.8 | 99.6; 20 |
+| Three times the jitter for parity | 85.6; 30.8 | 99.6; 16 |
+| And all jitter excused | 82.9; 31.2 | 99.6; 19 |
+| At most 10 ms of it | 84.5; 31.0 | 99.5; 21 |
+| **At most 20 ms, and less below a service rate of 12 Mbit/s (chosen)** | 85.0; 30.8 | 99.5; 19 |
+
+The rest was at the source. A tile's encoder just over its capacity fell 4 ms further behind with each frame, up to 145 ms, before it shed. With an effort for each tile, the whole scenario had 93.8%, and with the changes above 99.6%, at 22 switches a minute.
+
+## Scoring
+One frame in two seconds is measured at every level, as for one stream. A displayed frame's patches take the level of the tile whose box holds them. Tiles of one frame may differ in their ladder or density, so
+each such *kind* is measured apart, and a patch that the measured frame has in another kind gets the kind's mean error. A test compares five mixes of tiles and base layer with a direct measurement of the decoded points: they agree
+within 15% in geometry error, and 10% in view error. Measuring every displayed frame would take about three core-hours for 60 viewers (calculated).
+
+A simulated tile is a subset of its sample's slices. Its score thus omits the seams, and what fusion at a coarser voxel size changes.
+
+## Pictures
+`watch` showed one dancer with 2 mm voxels in six tiles of live encoders, on 380,000 points. Drawn at 2 mm a pixel from three sides against a bright background, the cuts could not be found. The page played two tiles with its workers.
+
+## Relay CPU for viewers with a pose
+A profile of one relay with 50 viewers of the band's cohorts, in % of its CPU time. Encryption did not change, and shows that the two profiles are comparable.
+
+| | Copies | Parity | Encryption | Kernel |
+|---|---|---|---|---|
+| Blocks in a cache of the thread, with one shared buffer | 13.2 | 4.7 | 6.9 | 35 |
+| **A block belongs to its viewer, and sums its parity as its fragments leave** | 8.5 | 2.3 | 7.0 | 39 |
+
+Other viewers' bursts had overwritten the shared buffer, so over a third of the bytes were copied again for the parity. The kernel's part is mostly for each send, and a frame takes about four. Padding the last fragment
+would save one where parity follows, for 1% of the bytes; it was not tried.
+
+## Not done
+- **Decoding slices as they arrive.** The planner divides the decode time and the points among all tiles, and knows them only with the last block. A job that starts earlier also needs a decoder that accepts further units, in three drivers.
+- **Layers by tile upstream.** A relay takes the same number of layers of every tile.
+- **Tiles behind a lost packet.** A block yields its tiles in order, so a loss that is never repaired also costs the less important tiles behind it.
