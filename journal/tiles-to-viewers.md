@@ -57,6 +57,9 @@ One frame in two seconds is measured at every level, as for one stream. A displa
 each such *kind* is measured apart, and a patch that the measured frame has in another kind gets the kind's mean error. A test compares five mixes of tiles and base layer with a direct measurement of the decoded points: they agree
 within 15% in geometry error, and 10% in view error. Measuring every displayed frame would take about three core-hours for 60 viewers (calculated).
 
+The first real runs had 11% of their seconds below base quality, all while the performers walked. A box that a walker had just left was empty, but still held patches of the measured frame, and they were scored as a hole.
+Those now go to the nearest slice of another tile. A tile that is wrongly empty still counts, since screening gives its frame a measurement of its own.
+
 A simulated tile is a subset of its sample's slices. Its score thus omits the seams, and what fusion at a coarser voxel size changes.
 
 ## Pictures

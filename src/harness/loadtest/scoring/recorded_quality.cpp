@@ -114,26 +114,31 @@ class FrameSetMeasurer {
     return TileMeasurement::create(*capture, scenes_[frame.stage_index]);
   }
 
-  // Measures the first of frames, and from the next ones each kind of tile that it lacks.
+  // Measures the first of frames, and from the others the largest tile of each kind that it lacks.
   Status share_tile_measurement(const FrameSet& frames) const {
     Result<TileMeasurement> measurement =
         measure_tiles(*frames.front(), frames.front()->recorded->tiles);
     VOXCAST_RETURN_IF_ERROR(measurement);
+    std::map<TileKind, std::pair<const MatchedFrame*, const RecordedFrame*>> largest_tiles;
     for (const MatchedFrame* frame : frames) {
-      std::vector<const RecordedFrame*> tiles = frame->recorded->tiles;
-      std::erase_if(tiles, [&](const RecordedFrame* tile) {
-        return measurement->has_kind(tile->tile->kind);
-      });
-      if (tiles.empty()) continue;
-      const Result<TileMeasurement> other = measure_tiles(*frame, tiles);
+      for (const RecordedFrame* tile : frame->recorded->tiles) {
+        if (measurement->has_kind(tile->tile->kind) || measurement->is_vacant(*tile->tile))
+          continue;
+        auto& largest = largest_tiles.try_emplace(tile->tile->kind, frame, tile).first->second;
+        if (tile->tile->area_m2 > largest.second->tile->area_m2) largest = {frame, tile};
+      }
+    }
+    for (const auto& [kind, largest] : largest_tiles) {
+      const Result<TileMeasurement> other = measure_tiles(*largest.first, {&largest.second, 1});
       VOXCAST_RETURN_IF_ERROR(other);
       measurement->add_kinds(*other);
     }
     const auto shared = std::make_shared<const TileMeasurement>(std::move(*measurement));
     for (MatchedFrame* frame : frames) {
       frame->tile_measurement = shared;
-      for (const RecordedFrame* tile : frame->recorded->tiles)
-        frame->tile_patches.push_back(shared->assign_patches(*tile->tile));
+      std::vector<const TileLayout*> layouts;
+      for (const RecordedFrame* tile : frame->recorded->tiles) layouts.push_back(&*tile->tile);
+      frame->tile_patches = shared->assign_patches(layouts);
     }
     return {};
   }

@@ -9,15 +9,17 @@
 namespace voxcast {
 namespace {
 
+// Returns at least 1.
+double count_points(const EncodedLayer& layer) {
+  double count = 1;
+  for (const EncodedSlice& slice : layer.slices) count += slice.point_count;
+  return count;
+}
+
 // Returns the class of the top layer's points for each point of the first sliced layer.
 long classify_density(std::span<const SharedLayer> layers, int first_sliced_layer) {
   constexpr double class_ratio = 1.5;
   if (first_sliced_layer >= std::ssize(layers)) return 0;
-  const auto count_points = [](const EncodedLayer& layer) {
-    double count = 1;
-    for (const EncodedSlice& slice : layer.slices) count += slice.point_count;
-    return count;
-  };
   return std::lround(
       std::log(count_points(*layers.back()) / count_points(*layers[first_sliced_layer])) /
       std::log(class_ratio));
@@ -52,6 +54,9 @@ Result<TileLayout> TileLayout::create(std::span<const SharedLayer> layers) {
     layout.slices.add_layer(*layer);
     layout.kind.roles[layer->layer_index] = pack_layer_role(layer->role);
   }
+  const EncodedLayer& surface =
+      *layers[std::min<std::size_t>(layout.slices.first_sliced_layer, layers.size() - 1)];
+  layout.area_m2 = count_points(surface) * surface.voxel_size * surface.voxel_size;
   layout.kind.density_class = classify_density(layers, layout.slices.first_sliced_layer);
   return layout;
 }

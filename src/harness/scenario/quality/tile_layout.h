@@ -36,6 +36,8 @@ struct TileLayout {
   Tile box;
   std::array<float, 2> min_m{}, end_m{};  // Of box: x and z on the stage.
   SliceLayout slices;
+  double area_m2 =
+      0;  // Of its surface. Without a sliced layer, that includes the ring of cells around it.
   TileKind kind;
 };
 

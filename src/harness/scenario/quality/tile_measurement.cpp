@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <functional>
+#include <tuple>
 
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
@@ -13,6 +15,9 @@
 
 namespace voxcast {
 namespace {
+
+constexpr double min_tile_area_m2 = 0.1;
+constexpr float min_kind_sample_count = 1000;  // 1% of the samples.
 
 LabeledSamples render_samples(const TiledCapture& capture, const SceneGenerator& scene) {
   LabeledSamples samples;
@@ -132,6 +137,7 @@ class TileMeasurement::Measurer {
     tbb::this_task_arena::isolate(
         [&] { tbb::parallel_for(std::size_t{0}, levels.size(), measure_level); });
     for (const Status& status : statuses) VOXCAST_RETURN_IF_ERROR(status);
+    ladder.sample_count = sample_count;
     result_.fill_patches(patch_samples, ladder);
     return {};
   }
@@ -162,10 +168,14 @@ Result<TileMeasurement> TileMeasurement::create(const TiledCapture& capture,
   return Measurer(capture, scene).measure_frame();
 }
 
+bool TileMeasurement::has_kind(const TileKind& kind) const {
+  const auto entry = kinds_.find(kind);
+  return entry != kinds_.end() && entry->second.sample_count >= min_kind_sample_count;
+}
+
 void TileMeasurement::add_kinds(const TileMeasurement& other) {
   for (const auto& [kind, ladder] : other.kinds_) {
-    const auto [entry, is_new] = kinds_.try_emplace(kind, ladder);
-    if (is_new) fill_patches({}, entry->second);
+    if (!has_kind(kind)) fill_patches({}, kinds_[kind] = ladder);
   }
 }
 
@@ -186,14 +196,40 @@ void TileMeasurement::fill_patches(std::span<const PointCloud> patch_samples,
   }
 }
 
-TilePatches TileMeasurement::assign_patches(const TileLayout& layout) const {
-  TilePatches result{.layout = &layout};
+bool TileMeasurement::is_vacant(const TileLayout& layout) const {
+  return layout.area_m2 < min_tile_area_m2 &&
+         (!has_kind(layout.kind) ||
+          kinds_.at(layout.kind).levels.back().back().quality.geometry_error_mm <
+              base_.levels[0][0].quality.geometry_error_mm);
+}
+
+std::vector<TilePatches> TileMeasurement::assign_patches(
+    std::span<const TileLayout* const> layouts) const {
+  std::vector<TilePatches> tiles;
+  std::vector<const TileLayout*> vacant_layouts;
+  for (const TileLayout* layout : layouts) {
+    tiles.push_back({.layout = layout, .is_vacant = is_vacant(*layout)});
+    if (tiles.back().is_vacant) vacant_layouts.push_back(layout);
+  }
   for (int index = 0; index < std::ssize(base_.view.patches); ++index) {
     const std::array<float, 3>& centroid = base_.view.patches[index].centroid;
-    if (layout.contains(centroid))
-      result.patches.push_back({index, layout.slices.find_slice(centroid)});
+    const bool has_moved = std::ranges::any_of(
+        vacant_layouts, [&](const TileLayout* layout) { return layout->contains(centroid); });
+    std::tuple<float, TilePatches*, int> nearest(HUGE_VALF, nullptr, 0);
+    for (TilePatches& tile : tiles) {
+      if (tile.is_vacant || !(has_moved || tile.layout->contains(centroid))) continue;
+      const int slice = tile.layout->slices.find_slice(centroid);
+      if (!has_moved)
+        tile.patches.push_back({index, slice});
+      else
+        nearest = std::min(
+            nearest,
+            {get_squared_distance(tile.layout->slices.bounds[slice], centroid), &tile, slice});
+    }
+    if (const auto [distance, tile, slice] = nearest; tile != nullptr)
+      tile->patches.push_back({index, slice});
   }
-  return result;
+  return tiles;
 }
 
 // After a loss, geometry may have the colors of a lower track than that of its rung.
@@ -223,6 +259,7 @@ auto TileMeasurement::map_patches(std::span<const DisplayedTile> tiles, int base
   });
   std::array<typename decltype(values)::value_type, max_slice_count> slice_values;
   for (const auto& [patches, decoded] : ordered) {
+    if (patches->is_vacant) continue;
     const TileLayout& layout = *patches->layout;
     const Ladder& ladder = kinds_.at(layout.kind);
     const bool has_sliced_units =

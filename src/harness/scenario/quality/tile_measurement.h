@@ -27,6 +27,7 @@ struct TilePatches {
   };
 
   const TileLayout* layout = nullptr;
+  bool is_vacant = false;
   std::vector<Patch> patches;
 };
 
@@ -43,14 +44,20 @@ class TileMeasurement {
  public:
   static Result<TileMeasurement> create(const TiledCapture& capture, const SceneGenerator& scene);
 
-  bool has_kind(const TileKind& kind) const { return kinds_.contains(kind); }
+  // False also if the measured frame has only a few samples in tiles of that kind.
+  bool has_kind(const TileKind& kind) const;
   // Takes the kinds that this lacks from the measurement of another frame. Where this frame has no
   // tile of a kind, each patch has that kind's mean errors.
   void add_kinds(const TileMeasurement& other);
 
-  // layout must outlive the result.
-  TilePatches assign_patches(const TileLayout& layout) const;
-  // In both, this has the kind of each tile, and the base layer displays the other patches.
+  // True for a tile that has hardly any surface, unless its kind has lost much in the measured
+  // frame. Its box has patches only because the performers have moved since, so it needs no kind.
+  bool is_vacant(const TileLayout& layout) const;
+  // Returns the patches of each of a frame's tiles. Those in a vacant tile's box go to the nearest
+  // slice of another. The layouts must outlive the result.
+  std::vector<TilePatches> assign_patches(std::span<const TileLayout* const> layouts) const;
+  // In both, this has the kind of each tile that is not vacant, and the base layer displays the
+  // other patches.
   FrameQuality get_quality(std::span<const DisplayedTile> tiles, int base_depth) const;
   DisplayedErrors get_displayed_errors(std::span<const DisplayedTile> tiles, int base_depth) const;
 
@@ -65,6 +72,7 @@ class TileMeasurement {
   struct Ladder {
     ViewMeasurement view;                    // Only that of the base layer has patches.
     std::vector<std::vector<Level>> levels;  // By highest layer, then by upsampling depth.
+    float sample_count = 0;
 
     FrameQuality get_quality(LayerMask layers, int upsampling_depth) const;
   };

@@ -73,15 +73,15 @@ class TiledQualityTest : public RecordedQualityTest {
     std::array<FrameLayers, 2> tiles;
   };
 
-  // The second tile keeps one voxel in stride.
-  Stage record_frame(std::size_t stride = 1) {
+  // The second tile keeps one voxel in stride. cut_offset moves the cut, in voxels.
+  Stage record_frame(std::size_t stride = 1, int cut_offset = 0) {
     const auto frame_index = std::ssize(record_.captures[0]);
     const ClusterTime timestamp(1h + from_seconds(frame_index / 30.0));
     record_.captures[0].push_back({timestamp, from_seconds(frame_index / 30.0), frame_index});
     FusedFrame fused = encoder_.fuse_images(
         SceneGenerator(scene_).render_all_images(frame_index / 30.0), {.capture_time = timestamp});
     std::ranges::sort(fused.voxels, {}, &Voxel::x);
-    const int cut = (fused.voxels[fused.voxels.size() / 2].x + 8) / 16 * 16;
+    const int cut = (fused.voxels[fused.voxels.size() / 2].x + 8) / 16 * 16 + cut_offset;
     const auto encode = [&](StreamId stream_id, const FrameParameters& parameters) {
       return *FrameEncoder({.stream_id = stream_id,
                             .voxels_per_slice = 4000,
@@ -179,6 +179,18 @@ TEST_F(TiledQualityTest, DetectsAWrongChecksumAnUnrecordedTileAndASparseOne) {
   EXPECT_EQ(quality.get_unrecorded_fraction(), 0.25);
   EXPECT_GT(compute_error_px(quality.get_displayed_errors(record_.captures[0][0], sparse)),
             1.5 * compute_error_px(quality.get_displayed_errors(record_.captures[0][1], correct)));
+}
+
+TEST_F(TiledQualityTest, AnEmptyTileIsAHoleOnlyIfItsBoxHasASurface) {
+  const DisplayRecord hole = display_frame(record_frame(1'000'000), {16, 16}, 0);
+  const DisplayRecord vacant = display_frame(record_frame(1, 480), {16, 16}, 0);
+  const DisplayRecord correct = display_frame(record_frame(), {16, 16}, 0);
+  const RecordedQuality quality = score_frames({hole, vacant, correct});
+  const auto get_error_mm = [&](int frame_index, const DisplayRecord& frame) {
+    return quality.score_frame(record_.captures[0][frame_index], frame).geometry_error_mm;
+  };
+  EXPECT_GT(get_error_mm(0, hole), 35);
+  EXPECT_NEAR(get_error_mm(1, vacant) / get_error_mm(2, correct), 1, 0.1);
 }
 
 TEST_F(RecordedQualityTest, DetectsChecksumThatDiffersFromTheKeyForms) {
