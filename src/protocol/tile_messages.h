@@ -31,10 +31,9 @@ struct TileAssignment {
   // subscribe to it too, so that a failover needs no handshake.
   std::optional<TileBox> box;
   std::uint8_t min_effort_level = 0;  // Above 0 if the pool is too small. See EffortController.
-  bool is_repeat = false;             // A spare that encodes the box of another encoder too.
   bool operator==(const TileAssignment&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.tile_id, self.encoder, self.box, self.min_effort_level, self.is_repeat);
+    return std::tie(self.tile_id, self.encoder, self.box, self.min_effort_level);
   }
 };
 

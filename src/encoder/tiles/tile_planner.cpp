@@ -13,10 +13,7 @@ constexpr Duration update_interval = 100ms;
 constexpr Duration renewal_interval = 1s;
 constexpr Duration max_frame_gap = 300ms;
 
-// What spares do. journal/tile-planning.md compares them.
-enum class SparePolicy : std::uint8_t { Idle, RepeatSlowest, RepeatAll };
-const SparePolicy spare_policy = SparePolicy::Idle;
-const std::size_t tiles_per_spare = spare_policy == SparePolicy::RepeatAll ? 1 : 8;
+constexpr std::size_t tiles_per_spare = 8;
 // Leaves ids for the replacements of failed encoders.
 constexpr std::size_t max_listed_count = 48;
 // The first tiles wait this long for the slower encoders to connect, or they would be overloaded.
@@ -60,35 +57,7 @@ bool TilePlanner::has_frames(TimePoint now) const {
   return now < frame_arrival_time_ + std::max(max_frame_gap, 3 * frame_interval_);
 }
 
-// A spare repeats the same encoder for as long as that is among the slowest.
-void TilePlanner::assign_repeats(TileList& tiles) {
-  const std::vector<TileAssignment*> spares = list_ready_spares(tiles);
-  TileList originals = tiles;
-  std::erase_if(originals, [](const TileAssignment& tile) { return !tile.box; });
-  std::ranges::stable_sort(originals, std::greater(), [&](const TileAssignment& tile) {
-    return model_.get_cell_cost(tile.encoder);
-  });
-  originals.resize(spare_policy == SparePolicy::Idle ? 0
-                                                     : std::min(originals.size(), spares.size()));
-  for (const bool keeps_original : {true, false}) {
-    for (TileAssignment* spare : spares) {
-      const auto original = keeps_original
-                                ? std::ranges::find(originals, repeated_encoders_[spare->encoder],
-                                                    &TileAssignment::encoder)
-                                : originals.begin();
-      if (spare->is_repeat || original == originals.end()) continue;
-      *spare = {spare->tile_id, spare->encoder, original->box, original->min_effort_level, true};
-      repeated_encoders_[spare->encoder] = original->encoder;
-      originals.erase(original);
-    }
-  }
-}
-
-std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& published) {
-  TilePlan previous = published;
-  for (TileAssignment& tile : previous.tiles) {
-    if (tile.is_repeat) tile = {tile.tile_id, tile.encoder};
-  }
+std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& previous) {
   const bool has_failure = std::ranges::any_of(
       previous.tiles, [&](const TileAssignment& tile) { return monitor_.has_failed(now, tile); });
   if (!has_failure && now < next_update_time_) return std::nullopt;
@@ -115,9 +84,8 @@ std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& 
   model_.choose_effort_levels(now, plan.tiles);
   plan.needed_encoder_count = std::max(demand.tile_count, count_boxes(plan.tiles));
   recruit_encoders(now, previous, plan);
-  assign_repeats(plan.tiles);
 
-  if (plan.tiles == published.tiles &&
+  if (plan.tiles == previous.tiles &&
       (plan.tiles.empty() || (plan.planner == previous.planner && now < renewal_time_)))
     return std::nullopt;
   // The rigs may already be sending the next frame, and any moved box would lose a part of it.
@@ -144,13 +112,6 @@ std::vector<TileAssignment*> TilePlanner::list_ready_spares(TileList& tiles) con
 // true if no spare could take a box.
 bool TilePlanner::replace_failed_encoders(TimePoint now, TileList& tiles) {
   std::vector<TileBox> vacant_boxes;
-  for (TileAssignment* spare : list_ready_spares(tiles)) {
-    const auto original =
-        std::ranges::find(tiles, repeated_encoders_[spare->encoder], &TileAssignment::encoder);
-    if (original == tiles.end() || !original->box || !monitor_.has_failed(now, *original)) continue;
-    std::swap(spare->box, original->box);
-    monitor_.exclude_encoder(now, original->encoder);
-  }
   for (auto tile = tiles.begin(); tile != tiles.end();) {
     const bool has_failed = monitor_.has_failed(now, *tile), is_spare = !tile->box;
     if (has_failed) monitor_.exclude_encoder(now, tile->encoder);
@@ -277,7 +238,7 @@ void TilePlanner::recruit_encoders(TimePoint now, const TilePlan& previous, Tile
   // Leaves room for the boxes, and for a later planner's name.
   constexpr std::size_t max_box_size = 12, reserved_size = 80;
   std::size_t size = reserved_size + plan.stage.size();
-  const auto get_size = [](const NodeName& encoder) { return encoder.size() + 5 + max_box_size; };
+  const auto get_size = [](const NodeName& encoder) { return encoder.size() + 4 + max_box_size; };
   for (const TileAssignment& tile : plan.tiles) size += get_size(tile.encoder);
 
   std::vector<NodeName> pool = pool_;

@@ -26,8 +26,8 @@ class TilePlanner {
   bool has_frames(TimePoint now) const;
   bool needs_tiles() const { return trigger_.needs_tiles(); }
 
-  // Returns the successor of published, if one is due. The monitor's health is that of published.
-  std::optional<TilePlan> update_plan(TimePoint now, const TilePlan& published);
+  // Returns the successor of previous, if one is due. The monitor's health is that of previous.
+  std::optional<TilePlan> update_plan(TimePoint now, const TilePlan& previous);
 
  private:
   std::vector<TileAssignment*> list_ready_spares(TileList& tiles) const;
@@ -36,7 +36,6 @@ class TilePlanner {
   void update_layout(TimePoint now, const LoadModel::Demand& demand, bool has_vacant_box,
                      TileList& tiles);
   TileList assign_boxes(TileList tiles, std::size_t tile_count) const;
-  void assign_repeats(TileList& tiles);
   void recruit_encoders(TimePoint now, const TilePlan& previous, TilePlan& plan);
   std::uint8_t allocate_tile_id(const TilePlan& previous, const TilePlan& plan);
   TilePlan number_plan(TimePoint now, const TilePlan& previous, TilePlan plan, double lead_frames);
@@ -45,7 +44,6 @@ class TilePlanner {
   Duration frame_interval_;
   CellSource list_cells_;
   std::vector<NodeName> pool_;
-  std::map<NodeName, NodeName> repeated_encoders_;  // By spare.
   LoadModel model_;
   PoolMonitor monitor_;
   TilingTrigger trigger_;
