@@ -1,5 +1,7 @@
 #include "harness/loadtest/cluster/cluster_observer.h"
 
+#include <fmt/core.h>
+
 #include "config/credential_directory.h"
 #include "node/provisioning.h"
 #include "runtime/clock.h"
@@ -152,6 +154,13 @@ Status ClusterObserver::finish_run(RunRecord& record) {
                             plan_.stages[stage].name, record.captures[stage], plan_.duration),
                         std::back_inserter(record.archived_frames));
     }
+    // The first gaps of a run suffice to tell its faults apart.
+    constexpr std::size_t max_gap_count = 16;
+    const std::vector<Duration> gaps =
+        auditor_->get_checker().list_detail_gaps(plan_.stages[0].name);
+    for (std::size_t index = 0; index < std::min(gaps.size(), max_gap_count); ++index)
+      record.diagnostics[fmt::format("detail_gap_{:02}_ms", index + 1)] =
+          to_milliseconds(gaps[index]);
     record.diagnostics["replayed_segment_count"] = auditor_->get_replayed_segment_count();
   }
   return recorder_ ? recorder_->finish_file() : Status();

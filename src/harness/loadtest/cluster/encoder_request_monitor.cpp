@@ -17,6 +17,23 @@ void EncoderRequestMonitor::add_to_record(RunRecord& record) const {
   for (std::size_t second = 0; second < request_counts_.size(); ++second) {
     record.encoder_traffic[second].keyframe_request_count = request_counts_[second];
   }
+  record.diagnostics.insert(tile_diagnostics_.begin(), tile_diagnostics_.end());
+}
+
+void EncoderRequestMonitor::record_tile_times(const std::string& status) {
+  std::ignore = convert_json(status, [this](const nlohmann::json& json) {
+    for (const nlohmann::json& stage : json.at("stages")) {
+      if (stage.value("tile_count", 0) == 0 || stage.at("planner") != json.at("name")) continue;
+      tile_diagnostics_["tile_count"] = stage.at("tile_count");
+      tile_diagnostics_["tile_point_count"] = stage.at("point_count");
+      for (const std::string name : {"half_of_tiles", "most_tiles", "all_tiles"}) {
+        for (const char* quantile : {"_p50", "_p99"})
+          tile_diagnostics_[name + quantile + "_ms"] =
+              1000 * stage.at(name + quantile + "_seconds").get<double>();
+      }
+    }
+    return true;
+  });
 }
 
 void EncoderRequestMonitor::handle_timeout(TimePoint now) {
@@ -26,6 +43,7 @@ void EncoderRequestMonitor::handle_timeout(TimePoint now) {
   for (std::size_t index = 0; index < encoder_addresses_.size(); ++index) {
     const auto add_response = [=, this](TimePoint, const Result<HttpResponse>& response) {
       if (!response) return;
+      record_tile_times(response->body);
       const Result<std::uint64_t> total =
           convert_json(response->body, [](const nlohmann::json& json) {
             return json.at("unexpected_requests_total").get<std::uint64_t>();

@@ -88,6 +88,22 @@ std::optional<SegmentKey> ArchiveChecker::find_next_reported_key(const SegmentKe
   return next->first;
 }
 
+std::vector<Duration> ArchiveChecker::list_detail_gaps(const StageName& stage) const {
+  std::vector<Duration> gaps;
+  std::optional<ClusterTime> detail_time;
+  bool is_in_gap = false;
+  for (const auto& [key, reported] : segments_) {
+    if (key.stage != stage) continue;
+    for (const FrameRecord& frame : reported.record.frames) {
+      if (frame.layer_count > 1 && is_in_gap && detail_time)
+        gaps.push_back(frame.capture_time - *detail_time);
+      if (frame.layer_count > 1) detail_time = frame.capture_time;
+      is_in_gap = frame.layer_count == 1;
+    }
+  }
+  return gaps;
+}
+
 std::vector<ArchivedFrameRecord> ArchiveChecker::make_frame_records(
     const StageName& stage, std::span<const CaptureRecord> captures, RunTime timeline_end) const {
   std::vector<ArchivedFrameRecord> records;

@@ -38,6 +38,10 @@ class ArchiveChecker {
                                                       std::span<const CaptureRecord> captures,
                                                       RunTime timeline_end) const;
 
+  // Returns the times between reported frames with detail everywhere, where the frames between them
+  // have only the base layer in some part of the stage. They are in order of occurrence.
+  std::vector<Duration> list_detail_gaps(const StageName& stage) const;
+
   // The simulator leaves this out of the memory of its nodes.
   std::size_t get_memory_size() const;
 

@@ -43,6 +43,17 @@ TEST_F(ArchiveCheckerTest, AcceptsIdenticalReplay) {
               ElementsAre(ArchivedFrameRecord{.is_reported = true, .is_complete = true}));
 }
 
+TEST_F(ArchiveCheckerTest, ADetailGapLiesBetweenTwoFramesWithDetail) {
+  SegmentRecord record = serialize_segment(segment_).record;
+  record.frames.clear();
+  for (const std::uint8_t layer_count : {1, 5, 1, 1, 3, 3, 1, 9, 1}) {
+    record.frames.push_back({.capture_time = capture_timestamp + std::ssize(record.frames) * 10ms,
+                             .layer_count = layer_count});
+  }
+  checker_.add_report(1s, record);
+  EXPECT_THAT(checker_.list_detail_gaps("main"), ElementsAre(30ms, 20ms));
+}
+
 TEST_F(ArchiveCheckerTest, CountsNeitherLateReportNorPartialFrame) {
   report_segment(make_segment(1, 2), timeline_end + 2001ms);
   replay_segment(make_segment(1, 2));
