@@ -315,9 +315,9 @@ void EncoderNode::apply_tile_plan(TimePoint now, const TilePlan& plan) {
   RunningStage& stage = running_stages_.at(plan.stage);
   stage.has_reduced_tiles = std::ranges::any_of(plan.tiles, &TileAssignment::min_effort_level);
   EffortController& effort_controller = stage.effort_controller;
-  if (plan.has_boxes() && !effort_controller.is_restricted())
+  if (plan.has_published_tiles() && !effort_controller.is_restricted())
     effort_controller.restrict_to_base_layer();
-  if (!plan.has_boxes() && effort_controller.is_restricted()) effort_controller = {};
+  if (!plan.has_published_tiles() && effort_controller.is_restricted()) effort_controller = {};
   publisher_.set_tile_plan(now, plan);
 }
 

@@ -48,6 +48,8 @@ struct TilePlan {
   std::vector<TileAssignment> tiles;
   NodeName planner = {};
   std::uint8_t needed_encoder_count = 0;  // Without spares. The pool may have fewer.
+  // The tiles are encoded but not published, and the base encoders still publish all layers.
+  bool is_trial = false;
 
   // Returns the codec's Tile::plan_number.
   std::uint64_t get_number() const {
@@ -63,6 +65,7 @@ struct TilePlan {
     return match == tiles.end() ? nullptr : &*match;
   }
   bool has_boxes() const { return find_first_box() != nullptr; }
+  bool has_published_tiles() const { return has_boxes() && !is_trial; }
   // Returns the listed encoders, plus added_count, as a percentage of needed_encoder_count.
   std::uint32_t get_supply_percent(int added_count) const {
     return 100 * (std::ssize(tiles) + added_count) / std::max<int>(needed_encoder_count, 1);
@@ -70,7 +73,7 @@ struct TilePlan {
   bool operator==(const TilePlan&) const = default;
   static auto get_fields(auto& self) {
     return std::tie(self.stage, self.first_capture_time, self.tiles, self.planner,
-                    self.needed_encoder_count);
+                    self.needed_encoder_count, self.is_trial);
   }
 };
 
@@ -83,10 +86,11 @@ struct TileFrameReport {
   Duration full_work_duration{};
   std::uint32_t cell_count = 0;
   std::uint32_t point_count = 0;  // Of its last layer.
+  std::uint8_t effort_level = 0;  // See EffortController.
   bool is_complete = false;       // It has every layer.
   static auto get_fields(auto& self) {
     return std::tie(self.capture_time, self.age, self.duration, self.full_work_duration,
-                    self.cell_count, self.point_count, self.is_complete);
+                    self.cell_count, self.point_count, self.effort_level, self.is_complete);
   }
 };
 

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "encoder/tiles/tiling_trigger.h"
+
 namespace voxcast {
 namespace {
 
@@ -22,6 +24,8 @@ constexpr double min_image_fraction = 0.8;
 constexpr Duration max_tile_relay_silence = 300ms, max_spare_relay_silence = 1200ms;
 // The time to answer a listing, to encode a first frame, and to connect to the rigs and relays.
 constexpr Duration listing_grace = 400ms, box_grace = 300ms, connection_grace = 1500ms;
+
+constexpr Duration max_useful_frame_lag = 150ms;
 
 constexpr Duration min_exclusion = 500ms, max_exclusion = 8s;
 // The first frames of a box have no references. Those of a new listing also allocate memory, which
@@ -168,6 +172,18 @@ std::optional<double> PoolMonitor::find_cell_cost(TimePoint now, const NodeName&
       entry->second.cost_sample_count < min_cost_sample_count)
     return std::nullopt;
   return entry->second.cell_cost_s;
+}
+
+double PoolMonitor::compute_mean_level(const TilePlan& plan, ClusterTime frame_time) const {
+  double level_sum = 0, count = 0;
+  for (const TileAssignment& tile : plan.tiles) {
+    if (!tile.box) continue;
+    const std::optional<TileFrameReport>& frame = encoders_.at(tile.encoder).report.frame;
+    const bool is_timely = frame && frame_time <= frame->capture_time + max_useful_frame_lag;
+    level_sum += is_timely ? std::min<int>(frame->effort_level, no_detail_level) : no_detail_level;
+    ++count;
+  }
+  return count > 0 ? level_sum / count : no_detail_level;
 }
 
 std::optional<std::uint32_t> PoolMonitor::find_cell_count(const NodeName& name) const {

@@ -35,6 +35,8 @@ class PoolMonitor {
   const TileReport* find_candidate(TimePoint now, const NodeName& encoder) const;
   // Returns the seconds for each cell at full effort, if that was measured recently.
   std::optional<double> find_cell_cost(TimePoint now, const NodeName& encoder) const;
+  // Returns the mean effort level of the tiles' newest frames. One that is late has no detail.
+  double compute_mean_level(const TilePlan& plan, ClusterTime frame_time) const;
   // Returns the cells of a tile's last frame, unless it has only just got its box.
   std::optional<std::uint32_t> find_cell_count(const NodeName& encoder) const;
 

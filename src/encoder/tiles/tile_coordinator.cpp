@@ -88,12 +88,13 @@ bool TileCoordinator::record_tile_layer(TimePoint now, const StageName& name,
                                         const EncodedLayer& layer) {
   if (!worker_ || worker_->get_stage().name != name || worker_->get_tile_id() != layer.tile_id)
     return false;
-  if (!worker_->record_layer(now, layer)) return true;
+  const bool is_published = worker_->should_publish(layer);
+  if (!worker_->record_layer(now, layer)) return is_published;
   const KnownPlan& known = plans_.at(name);
   const Bytes report = serialize_message(make_report(now, known));
   for (const auto& [connection, poll_time] : known.poll_times)
     transport_.send_bytes(connection, report);
-  return true;
+  return is_published;
 }
 
 std::optional<TiledStageStatus> TileCoordinator::find_stage_status(const StageName& name) const {
@@ -215,7 +216,7 @@ bool TileCoordinator::handle_pool_message(TimePoint now, ConnectionId connection
       known->second.planner_time = std::max(
           known->second.planner_time, now - std::clamp<Duration>(report->planner_silence, 0s, 1h));
     }
-    if (!report->frame) return true;
+    if (!report->frame || !known->second.plan.has_published_tiles()) return true;
     if (!base.time_table) base.time_table = std::make_unique<TileTimeTable>();
     base.time_table->record_frame(*sender, *report->frame, base.frame_interval);
     return true;

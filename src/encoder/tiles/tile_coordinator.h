@@ -46,7 +46,7 @@ class TileCoordinator : public StateMachine {
                          int effort_level);
   // Call this for a periodic timer of the node, with the time by which it was late.
   void record_timer_delay(Duration delay);
-  // Returns false if the layer is not of this node's tile.
+  // Returns false if the layer is not of this node's tile, or that is on trial.
   bool record_tile_layer(TimePoint now, const StageName& name, const EncodedLayer& layer);
   // The node keeps its tile until a plan has moved it.
   void start_drain() { is_draining_ = true; }

@@ -67,12 +67,13 @@ std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& 
   TilePlan plan = previous;
   plan.planner = name_;
 
-  const bool has_only_tile = count_boxes(plan.tiles) == 1 && list_ready_spares(plan.tiles).empty();
   const TilingTrigger::TileLoad load{
       .cell_count = model_.get_cell_count(),
-      .may_fit = demand.encoder_count <= max_untiled_encoder_count,
-      .only_tile_level = has_only_tile ? plan.find_first_box()->min_effort_level : 0};
-  if (previous.has_boxes() ? trigger_.check_end(now, load) : !trigger_.needs_tiles()) {
+      .mean_level = monitor_.compute_mean_level(previous, frame_time_),
+      .may_fit = demand.encoder_count <= max_untiled_encoder_count};
+  const bool is_on_trial = !previous.has_published_tiles();
+  plan.is_trial = is_on_trial && !(trigger_.needs_tiles() && trigger_.check_trial(now, load));
+  if (is_on_trial ? !trigger_.needs_tiles() : trigger_.check_end(now, load)) {
     if (previous.tiles.empty()) return std::nullopt;
     return number_plan(now, previous, {.stage = plan.stage, .planner = name_}, 2.5);
   }
@@ -85,9 +86,9 @@ std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& 
   plan.needed_encoder_count = std::max(demand.tile_count, count_boxes(plan.tiles));
   recruit_encoders(now, previous, plan);
 
-  if (plan.tiles == previous.tiles &&
-      (plan.tiles.empty() || (plan.planner == previous.planner && now < renewal_time_)))
-    return std::nullopt;
+  const bool is_current =
+      plan.is_trial == previous.is_trial && plan.planner == previous.planner && now < renewal_time_;
+  if (plan.tiles == previous.tiles && (plan.tiles.empty() || is_current)) return std::nullopt;
   // The rigs may already be sending the next frame, and any moved box would lose a part of it.
   return number_plan(now, previous, std::move(plan),
                      !has_failure    ? 2.5

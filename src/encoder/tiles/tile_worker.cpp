@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "cluster/topology.h"
 #include "encoder/capture_encoder.h"
+#include "encoder/tiles/tiling_trigger.h"
 #include "fusion/stage_grid.h"
 
 namespace voxcast {
@@ -13,6 +15,9 @@ namespace {
 static_assert(unbounded_tile_end == max_grid_extent && max_tile_id + 1 == max_tile_count);
 
 constexpr int fusion_margin = 6;  // In voxels.
+// A frame with fewer of the recent frames' images, as after a stall, would hide the base layer with
+// an incomplete surface.
+constexpr double min_image_fraction = 0.7;
 // A longer interval between frames is an interruption.
 constexpr Duration max_frame_gap = 250ms;
 // A pipeline that just keeps up finishes a frame in each interval, however long its queue is. A
@@ -75,7 +80,10 @@ void TileWorker::apply_plan(TimePoint now, const TilePlan& plan) {
     }
   }
   if (assignment != nullptr) effort_controller_.set_min_level(assignment->min_effort_level);
-  is_calibrating_ = assignment != nullptr && assignment == plan.find_first_box();
+  // The plan that ends a failed trial is no trial itself.
+  const bool is_on_trial = plan.is_trial || (is_on_trial_ && !plan.has_boxes());
+  if (std::exchange(is_on_trial_, is_on_trial) && !is_on_trial) publishing_start_time_ = now;
+  is_calibrating_ = !is_on_trial_ && assignment != nullptr && assignment == plan.find_first_box();
   if (planned_tiles_.size() > max_image_crop_count) planned_tiles_.pop_front();
   std::vector<ImageCrop> crops;
   for (const auto& [start_time, box] : planned_tiles_)
@@ -104,7 +112,9 @@ std::optional<Tile> TileWorker::find_tile(const CapturedFrame& frame) const {
 
 void TileWorker::submit_frame(TimePoint now, CapturedFrame frame) {
   image_count_ = frame.images.size();
+  image_counts_.add_sample(image_count_);
   match_time_ = now;
+  if (image_count_ < min_image_fraction * image_counts_.get_quantile(1)) return;
   const std::optional<Tile> tile = find_tile(frame);
   if (!tile) return;
   FrameParameters parameters =
@@ -124,13 +134,19 @@ void TileWorker::submit_frame(TimePoint now, CapturedFrame frame) {
   std::erase_if(started_frames_, [&](const auto& entry) {
     return now - entry.second.start_time > 2 * max_frame_age;
   });
-  const bool is_fused = parameters.layer_limit > max_unfused_layer_count;
+  // Behind a backlog, a frame has only its base layer at any level.
   started_frames_[frame.capture_time] = {now,
-                                         is_fused ? 1 / get_relative_cost(level, cell_level_) : 0};
+                                         parameters.layer_limit == 1 ? no_detail_level : level};
   // Several encoders that correct the rigs from different parts of the stage would compete.
   for (ImageCalibration& calibration : frame.calibrations)
     calibration.is_comparable &= is_calibrating_;
   pipeline_->submit_frame(std::move(frame), parameters);
+}
+
+bool TileWorker::should_publish(const EncodedLayer& layer) const {
+  if (layer.layer_index == 0) return !is_on_trial_;
+  const auto entry = started_frames_.find(layer.frame_id.capture_time);
+  return entry != started_frames_.end() && entry->second.is_published;
 }
 
 bool TileWorker::record_layer(TimePoint now, const EncodedLayer& layer) {
@@ -141,6 +157,7 @@ bool TileWorker::record_layer(TimePoint now, const EncodedLayer& layer) {
   if (entry == started_frames_.end()) return false;
   StartedFrame& frame = entry->second;
   if (layer.layer_index == 0) {
+    frame.is_published = !is_on_trial_;
     frame.cell_count = layer.slices[0].point_count
                        << 2 * std::clamp(layer.role.node_level - cell_level_, 0, 4);
   }
@@ -150,19 +167,23 @@ bool TileWorker::record_layer(TimePoint now, const EncodedLayer& layer) {
   const TimePoint work_start_time = std::max(frame.start_time, fused_finish_time_);
   const Duration work_duration =
       now - work_start_time + (work_start_time - frame.start_time) / wait_divisor;
-  if (frame.full_effort_factor > 0) fused_finish_time_ = now;
+  const bool is_fused = frame.effort_level < max_common_effort_level;
+  if (is_fused) fused_finish_time_ = now;
   if (!get_publishing_start_time(now)) publishing_start_time_ = now;
   finish_time_ = now;
   std::uint32_t point_count = 0;
   for (const EncodedSlice& slice : layer.slices) point_count += slice.point_count;
-  last_frame_ = {
-      .capture_time = capture_time,
-      .age = timebase_.get_cluster_time(now) - capture_time,
-      .duration = now - frame.start_time,
-      .full_work_duration = from_seconds(to_seconds(work_duration) * frame.full_effort_factor),
-      .cell_count = frame.cell_count,
-      .point_count = point_count,
-      .is_complete = layer.layer_count == layer.full_layer_count};
+  last_frame_ = {.capture_time = capture_time,
+                 .age = timebase_.get_cluster_time(now) - capture_time,
+                 .duration = now - frame.start_time,
+                 .full_work_duration =
+                     is_fused ? from_seconds(to_seconds(work_duration) /
+                                             get_relative_cost(frame.effort_level, cell_level_))
+                              : 0us,
+                 .cell_count = frame.cell_count,
+                 .point_count = point_count,
+                 .effort_level = static_cast<std::uint8_t>(frame.effort_level),
+                 .is_complete = layer.layer_count == layer.full_layer_count};
   restore_effort(frame.cell_count);
   started_frames_.erase(entry);
   return true;

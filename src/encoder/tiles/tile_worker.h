@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "delivery/sample_window.h"
 #include "encoder/effort_controller.h"
 #include "encoder/stage_pipeline.h"
 #include "protocol/tile_messages.h"
@@ -25,6 +26,8 @@ class TileWorker {
   // plan is newer than the last. If it does not list the encoder, the tile ends with its first
   // frame.
   void apply_plan(TimePoint now, const TilePlan& plan);
+  // Requires that record_layer() has not had the layer yet.
+  bool should_publish(const EncodedLayer& layer) const;
   // Returns true if the layer completes a frame.
   bool record_layer(TimePoint now, const EncodedLayer& layer);
   // Call this at least every 50 ms.
@@ -51,7 +54,8 @@ class TileWorker {
   };
   struct StartedFrame {
     TimePoint start_time;
-    double full_effort_factor = 0;
+    int effort_level = 0;
+    bool is_published = false;
     std::uint32_t cell_count = 0;
   };
 
@@ -68,10 +72,11 @@ class TileWorker {
   RigSubscriber rigs_;
   EffortController effort_controller_;
   std::deque<PlannedTile> planned_tiles_;  // Oldest first.
-  bool is_calibrating_ = false;
+  bool is_calibrating_ = false, is_on_trial_ = false;
   std::map<ClusterTime, StartedFrame> started_frames_;
   std::uint32_t image_count_ = 0;
-  std::uint32_t overload_cell_count_ = 0;  // The most cells since the effort was last full.
+  SampleWindow<std::uint32_t, 8> image_counts_;  // Of the last frames.
+  std::uint32_t overload_cell_count_ = 0;        // The most cells since the effort was last full.
   TimePoint match_time_ = TimePoint::min(), finish_time_ = TimePoint::min();
   TimePoint fused_finish_time_ = TimePoint::min(), publishing_start_time_;
   std::optional<TileFrameReport> last_frame_;

@@ -29,7 +29,7 @@ Json describe_tiled_stage(const TiledStageStatus& stage) {
                      {"slowest_frames_total", times.last_frame_count}});
     add_quantiles("encode", times.duration, tiles.back());
   }
-  const std::size_t tile_count = count_boxes(stage.plan.tiles);
+  const std::size_t tile_count = stage.plan.is_trial ? 0 : count_boxes(stage.plan.tiles);
   Json description = {{"tiles", tiles},
                       {"planner", stage.plan.planner},
                       {"tile_count", tile_count},

@@ -52,15 +52,23 @@ TEST_F(TileCoordinatorTest, ASoloActMovesFromSlowBaseEncodersToAFasterOneAndBack
   EXPECT_EQ(count_tile_workers(), 0U);
 }
 
-TEST_F(TileCoordinatorTest, ABaseEncoderTakesTheStageBackFromASlowerOne) {
+TEST_F(TileCoordinatorTest, ASlowerEncoderFailsItsTrialWithoutCostingDetail) {
   start_show(3, 1);
   for (const std::size_t index : {0, 1, 2})
-    slowdowns[get_ranked_name(Role::Encoder, index)] = index < 2 ? 2.2 : 6;
-  network.run_for(12s);
+    slowdowns[get_ranked_name(Role::Encoder, index)] = index < 2 ? 2.2 : 20;
+  const NodeName slow_encoder = get_ranked_name(Role::Encoder, 2);
+  EXPECT_EQ(count_incomplete_frames(10s, slow_encoder, 6), 0);
   EXPECT_TRUE(std::ranges::any_of(finished_frames,
                                   [](const auto& entry) { return entry.second.size() == 3; }));
-  EXPECT_EQ(count_incomplete_frames(10s, "", 6), 0);
-  EXPECT_EQ(count_tile_workers(), 0U);
+}
+
+TEST_F(TileCoordinatorTest, ABaseEncoderTakesTheStageBackFromAnEncoderThatBecomesSlower) {
+  start_show(3, 1);
+  for (const std::size_t index : {0, 1}) slowdowns[get_ranked_name(Role::Encoder, index)] = 2.2;
+  network.run_for(3s);
+  ASSERT_EQ(count_incomplete_frames(1s), 0);
+  slowdowns[get_ranked_name(Role::Encoder, 2)] = 20;
+  EXPECT_LE(count_incomplete_frames(8s, "", 6), 2.5 * frames_in_1_s);
 }
 
 TEST_F(TileCoordinatorTest, AStageTakesEncodersAtASceneCutAndGivesThemBack) {
@@ -112,6 +120,22 @@ TEST_F(TileCoordinatorTest, AnEncoderThatLosesTheRelaysOrARigIsReplaced) {
     const NodeName encoder = get_tile_encoder();
     cut_links(encoder, [=](const NodeRecord& node) { return node.name == peer; });
     EXPECT_LE(count_incomplete_frames(6s, encoder), 0.7 * frames_in_1_s) << peer;
+  }
+}
+
+TEST_F(TileCoordinatorTest, ATileThatBrieflyLacksRigsLeavesItsRegionToTheBaseLayer) {
+  start_show(10, 4);
+  network.run_for(3s);
+  const NodeName encoder = get_tile_encoder();
+  finished_frames.clear();
+  cut_links(encoder, [](const NodeRecord& node) { return node.name == "rig-main1"; });
+  network.run_for(150ms);
+  network.heal_partitions();
+  EXPECT_EQ(count_incomplete_frames(1s), 0);
+  for (const auto& [capture_time, frames] : finished_frames) {
+    for (const FinishedFrame& frame : frames) {
+      if (frame.parameters.tile) ASSERT_EQ(frame.cell_count, count_cells(*frame.parameters.tile));
+    }
   }
 }
 
