@@ -39,7 +39,7 @@ export class StageControls {
   private clickCount = 0;
   private isResultOutdated?: StatusPredicate;
   /** The last click, while its failure is shown. */
-  private failedClick?: { description: string; state: string; changeTime: number };
+  private failedClick?: { description: string; state: string; wasApplied: boolean };
   private hasClusterFault = false;
   readonly element = createElement("div", [this.result], "controls");
 
@@ -69,6 +69,7 @@ export class StageControls {
       button.title = status.can_change_stages ? "" : "This link is read-only";
     }
     if (this.isResultOutdated?.(stage, status.nodes)) this.showResult("");
+    if (this.failedClick?.state === stage.state) this.failedClick.wasApplied = true;
     const hadClusterFault = this.hasClusterFault;
     this.hasClusterFault = !canConfirmCommand(status);
     if (hadClusterFault && !this.hasClusterFault) this.removeFailureCause();
@@ -77,10 +78,11 @@ export class StageControls {
   /** The operator must still learn of a click that was lost, until a later command replaces it. */
   private removeFailureCause(): void {
     if (!this.failedClick) return;
-    const { description, state, changeTime } = this.failedClick;
-    if (changeTime !== this.changeTime) return this.showResult("");
+    const { description, state, wasApplied } = this.failedClick;
+    if (wasApplied) return this.showResult("");
+    const { changeTime } = this;
     this.showResult(
-      `${description} had no effect.`,
+      `${description} is not in force.`,
       (stage) => stage.state === state || stage.state_change_time !== changeTime,
     );
   }
@@ -111,7 +113,7 @@ export class StageControls {
         `${description} was not confirmed. ${describeFailure(error)}`,
         (stage, nodes) => stage.state === state && isStateApplied(stage, nodes),
       );
-      this.failedClick = { description, state, changeTime };
+      this.failedClick = { description, state, wasApplied: false };
     }
   }
 }

@@ -152,10 +152,34 @@ test("removes the cause of a failed click once the server answers again", async 
   await page.getByRole("button", { name: "Hold" }).click();
   await expect(page.locator("output")).toContainText("server does not answer");
   await page.unrouteAll();
-  await expect(page.locator("output")).toHaveText(/^“Hold” at .* had no effect\.$/);
+  await expect(page.locator("output")).toHaveText(/^“Hold” at .* is not in force\.$/);
   cluster.runCommand("stage", "rehearsal", STAGE_NAME);
   await expect(page.locator("output")).toBeEmpty();
   cluster.runCommand("stage", "live", STAGE_NAME);
+});
+
+test("removes the failure of a Hold that a later command has replaced", async ({ page }) => {
+  cluster.runCommand("stage", "live", STAGE_NAME);
+  let isRelayDown = true;
+  await page.route("**/api/v1/status", async (route) => {
+    const status = (await (await route.fetch()).json()) as ClusterStatus;
+    for (const node of status.nodes) node.is_reachable &&= !isRelayDown || node.role !== "relay";
+    await route.fulfill({ json: status });
+  });
+  await page.route("**/api/v1/stages/state*", (route) =>
+    route.fulfill({ status: 503, body: "Stop its rigs" }),
+  );
+  await page.goto(cluster.getUrl("Dashboard").href);
+  page.once("dialog", (dialog) => dialog.accept());
+  await page.getByRole("button", { name: "Hold" }).click();
+  for (const state of ["hold", "live"]) {
+    await expect(page.locator("output")).toContainText("was not confirmed");
+    cluster.runCommand("stage", state, STAGE_NAME);
+    await expect(page.getByText(state, { exact: true })).toBeVisible();
+  }
+  isRelayDown = false;
+  await expect(page.locator("output")).toBeEmpty();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("keeps every stage's buttons on screen, and alarms do not move them", async ({ page }) => {
