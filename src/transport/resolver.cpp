@@ -47,9 +47,7 @@ ResolvedAddresses query_system_resolver(const std::string& host) {
 // By default, a silent name server delays each lookup by 5 s, which exceeds the callers' timeouts.
 ResolvedAddresses query_with_fast_failover(const std::string& host) {
   const std::chrono::seconds configured_timeout = exchange_name_server_timeout(1s);
-  ResolvedAddresses addresses = configured_timeout > 1s
-                                    ? query_system_resolver(host)
-                                    : make_lookup_error(host, "the timeout is already 1 s");
+  ResolvedAddresses addresses = query_system_resolver(host);
   // glibc passes the value on to the next thread that reuses this one's stack.
   exchange_name_server_timeout(configured_timeout);
   return addresses;

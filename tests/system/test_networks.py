@@ -120,7 +120,7 @@ def check_truncated_answer(cluster: LocalCluster) -> dict[str, bool]:
     server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     server.bind(("127.0.0.53", 53))
     threading.Thread(target=serve_truncated_answers, args=(server,), daemon=True).start()
-    replace_system_file("/etc/resolv.conf", "nameserver 127.0.0.53\n", cluster.directory.parent)
+    replace_system_file("/etc/resolv.conf", "nameserver 127.0.0.53\noptions timeout:1\n", cluster.directory.parent)
     start_cluster(cluster, "listen = '0.0.0.0:7400'\nadvertise = '127.0.0.1:7400'")
     return {"plays": has_viewer_played(cluster, "--relay", "show.test:7400")}
 
