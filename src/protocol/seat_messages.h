@@ -94,8 +94,10 @@ struct SeatResponse {
   bool is_cluster_full = false;       // No relay that reports to the registrar has a free slot.
   bool has_leases =
       false;  // In an acknowledgment: a viewer without a slot names the relay as its home.
+  bool hears_all_relays = false;  // So no viewer plays without this registrar's knowledge.
   static auto get_fields(auto& self) {
-    return std::tie(self.verdicts, self.sequence_number, self.is_cluster_full, self.has_leases);
+    return std::tie(self.verdicts, self.sequence_number, self.is_cluster_full, self.has_leases,
+                    self.hears_all_relays);
   }
 };
 

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "relay/seats/seat_limit.h"
+
 namespace voxcast {
 namespace {
 
 // A viewer that closes its session may be about to resume on another relay.
 constexpr Duration departure_delay = 3s;
+// Exceeds the time in which a registrar notices a silent relay, plus a report and a verdict.
+constexpr Duration move_confirmation_timeout = 8s;
 // Most silent viewers have left, so their leases expire at once up to a quarter of the slots. If
 // they all return, the failover reserve still covers the loss of half of the relays.
 constexpr int reused_slot_divisor = 4;
@@ -131,6 +135,7 @@ void LeaseTable::end_session(TimePoint now, const ViewerKey& key, std::uint64_t 
     changed.seat.state = has_left ? SeatState::Left : SeatState::Away;
     changed.seat.media_start_time.reset();
     changed.expiry_time = now + (has_left ? departure_delay : lease_duration_);
+    changed.move_time = end == SessionEnd::Moved ? now : no_timeout;
     changed.is_silent = is_silent;
   });
 }
@@ -168,6 +173,7 @@ void LeaseTable::renew_lease(TimePoint now, const Seat& seat) {
                   .state = SeatState::Away};
   }
   if (!lease.seat.has_session()) lease.expiry_time = now + lease_duration_;
+  lease.move_time = no_timeout;
   if (lease.seat.hold != SlotHold::None && lease.seat.state != SeatState::Left &&
       !lease.is_silent && lease.seat.rate_kbps >= seat.rate_kbps)
     return;
@@ -180,13 +186,23 @@ void LeaseTable::renew_lease(TimePoint now, const Seat& seat) {
   take_free_slot(lease);
 }
 
+void LeaseTable::record_complete_view(TimePoint now) {
+  if (std::exchange(complete_view_end_time_, now) < now - max_seat_report_age)
+    complete_view_start_time_ = now;
+}
+
 void LeaseTable::update_leases(TimePoint now, bool is_cut_off) {
   for (auto entry = leases_.begin(); entry != leases_.end();) {
     const auto lease = entry++;
     const Seat& seat = lease->second.seat;
     if (is_cut_off && seat.state == SeatState::Left && seat.hold != SlotHold::None)
       lease->second.expiry_time = now + departure_delay;
-    if (now >= lease->second.expiry_time) {
+    const TimePoint search_start_time =
+        std::max(lease->second.move_time, complete_view_start_time_);
+    const bool plays_nowhere =
+        search_start_time != no_timeout &&
+        complete_view_end_time_ >= search_start_time + move_confirmation_timeout;
+    if (now >= lease->second.expiry_time || plays_nowhere) {
       erase_lease(lease);
     } else if (seat.hold != SlotHold::Held) {
       take_free_slot(lease->second);

@@ -47,6 +47,9 @@ class LeaseTable {
                        std::optional<ClusterTime> media_start_time);
 
   void apply_verdict(TimePoint now, const SeatVerdict& verdict);
+  // Call whenever a registrar hears every relay. It would then report a viewer that has moved, so
+  // one that it does not report has left.
+  void record_complete_view(TimePoint now);
   // Expires leases, and gives free slots to the viewers that lack one. Call a few times a second.
   // While is_cut_off, a closed session keeps its slot: no registrar could report that it resumed.
   void update_leases(TimePoint now, bool is_cut_off = false);
@@ -55,6 +58,7 @@ class LeaseTable {
   struct Lease {
     Seat seat;
     TimePoint expiry_time = no_timeout;  // Without a session.
+    TimePoint move_time = no_timeout;    // Until a registrar confirms that it plays elsewhere.
     bool is_silent = false;              // No relay has heard the viewer since its session expired.
   };
   using LeaseMap = std::map<ViewerKey, Lease>;
@@ -75,6 +79,8 @@ class LeaseTable {
   // Held and owed slots; and of those, the owed ones and the silent viewers'.
   Capacity used_slots_, owed_slots_, silent_slots_;
   std::set<ViewerKey> changed_viewers_;
+  // The last period in which a registrar heard every relay.
+  TimePoint complete_view_start_time_, complete_view_end_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

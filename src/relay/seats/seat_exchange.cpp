@@ -27,6 +27,10 @@ void SeatExchange::set_membership(TimePoint now, const Membership& membership) {
       rank_nodes(membership, Role::Relay, RegistrarLinks::rank_key);
   const std::size_t shard_count = std::bit_floor(
       std::clamp<std::size_t>(relays.size() / relays_per_shard, 1, SeatReport::max_shard_count));
+  relay_names_.clear();
+  if (shard_count == 1) {
+    for (const NodeRecord* relay : relays) relay_names_.push_back(relay->name);
+  }
   if (startup_end_time_ == no_timeout)
     startup_end_time_ = now + (relays.size() > 1 || is_restart_ ? startup_timeout : 0us);
   if (shard_count != shards_.size()) {
@@ -84,6 +88,11 @@ void SeatExchange::report_viewers(const auto& keys) {
 }
 
 void SeatExchange::send_reports(TimePoint now) {
+  hears_all_relays_ =
+      !relay_names_.empty() && std::ranges::all_of(relay_names_, [&](const NodeName& name) {
+        return registries_[0].has_live_relay(now, name);
+      });
+  if (hears_all_relays_) budget_.record_complete_view(now);
   report_viewers(budget_.update_leases(now));
   const bool has_free_slot = budget_.get_status().spare_viewer_count > 0 || !knows_leases(now);
   const auto poll_reports = [&](SeatFeed& feed) {
@@ -154,6 +163,7 @@ void SeatExchange::handle_response(TimePoint now, ConnectionId connection,
     startup_end_time_ = std::min(startup_end_time_, ready_time);
   }
   if (feed.get_shard_index() == 0) budget_.set_cluster_full(response.is_cluster_full);
+  if (response.hears_all_relays) budget_.record_complete_view(now);
   feed.handle_acknowledgment(response.sequence_number);
   apply_verdicts(now, feed, response.verdicts);
 }
@@ -204,7 +214,8 @@ void SeatExchange::send_verdicts(TimePoint now, std::size_t shard_index, Connect
       SeatResponse response{{},
                             connection == relay ? sequence_number : 0,
                             registry.is_cluster_full(now),
-                            connection == relay && registry.has_leases(incoming_relays_.at(relay))};
+                            connection == relay && registry.has_leases(incoming_relays_.at(relay)),
+                            hears_all_relays_};
       for (DatagramBudget budget; verdict != verdicts.end() && budget.add_element(*verdict);)
         response.verdicts.push_back(*verdict++);
       send_control_message(transport_, connection, response);

@@ -61,6 +61,9 @@ class SeatExchange : public StateMachine {
   AdmissionBudget& budget_;
   bool is_restart_;
   EvictionCallback evict_sessions_;
+  // Empty with several shards, since a relay without seats reports only to the first.
+  std::vector<NodeName> relay_names_;
+  bool hears_all_relays_ = false;  // As a registrar.
   std::vector<Shard> shards_;
   std::map<ConnectionId, SeatFeed> feeds_;
   std::vector<SeatFeed> own_feeds_;  // By shard.

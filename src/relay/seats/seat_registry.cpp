@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "core/random.h"
 #include "relay/seats/seat_limit.h"
 
 namespace voxcast {
@@ -29,7 +30,13 @@ bool SeatRegistry::add_report(TimePoint now, ConnectionId connection, const Node
   relay.sequence_number = report.sequence_number;
   relay.report_time = now;
   relay.sees_other_relays = sees_other_relays;
-  if (report.has_free_slot) free_slot_time_ = now;
+  const std::uint64_t name_hash = Random(0).derive_stream(name).draw_bits();
+  if (report.has_free_slot) {
+    free_slot_time_ = now;
+    free_relays_[name_hash] = connection;
+  } else {
+    free_relays_.erase(name_hash);
+  }
   for (const Seat& seat : report.seats) {
     if (seat.state == SeatState::Absent) {
       relay.viewers.erase(seat.key);
@@ -59,6 +66,11 @@ void SeatRegistry::remove_relay(ConnectionId connection) {
 
 bool SeatRegistry::is_cluster_full(TimePoint now) const {
   return now > free_slot_time_ + max_seat_report_age;
+}
+
+bool SeatRegistry::has_live_relay(TimePoint now, const NodeName& name) const {
+  const auto relay = newest_connections_.find(name);
+  return relay != newest_connections_.end() && is_live(now, relay->second);
 }
 
 SeatRegistry::TicketMap& SeatRegistry::get_ticket_map(const std::string& ticket_id) {
@@ -234,9 +246,27 @@ void SeatRegistry::renew_lease(TimePoint now, const Entry& guest, Viewer& viewer
       verdicts_[entry->relay].push_back({SeatAction::RenewLease, guest.seat});
   }
   const auto home = newest_connections_.find(guest.seat.home);
-  if (!has_holder && relays_.at(guest.relay).sees_other_relays &&
-      home != newest_connections_.end() && is_live(now, home->second))
-    verdicts_[home->second].push_back({SeatAction::RenewLease, guest.seat});
+  if (!relays_.at(guest.relay).sees_other_relays) return;
+  if (home != newest_connections_.end() && is_live(now, home->second)) {
+    if (!has_holder) verdicts_[home->second].push_back({SeatAction::RenewLease, guest.seat});
+    return;
+  }
+  // The home may be dead. Selling the others' slots would then use up the survivors' reserve.
+  const auto is_held = [](const Entry* entry) { return entry->seat.hold == SlotHold::Held; };
+  if (std::ranges::any_of(entries, is_held)) return;
+  if (const auto relay = find_free_relay(now, guest.seat.key))
+    verdicts_[*relay].push_back({SeatAction::RenewLease, guest.seat});
+}
+
+std::optional<ConnectionId> SeatRegistry::find_free_relay(TimePoint now, const ViewerKey& key) {
+  const std::uint64_t hash = Random(key.viewer_id).derive_stream(key.ticket_id).draw_bits();
+  while (!free_relays_.empty()) {
+    auto relay = free_relays_.lower_bound(hash);
+    if (relay == free_relays_.end()) relay = free_relays_.begin();
+    if (is_live(now, relay->second)) return relay->second;
+    free_relays_.erase(relay);
+  }
+  return std::nullopt;
 }
 
 }  // namespace voxcast

@@ -27,6 +27,7 @@ class SeatRegistry : public StateMachine {
   void remove_relay(ConnectionId relay);
   VerdictsByRelay take_verdicts() { return std::exchange(verdicts_, {}); }
   bool is_cluster_full(TimePoint now) const;
+  bool has_live_relay(TimePoint now, const NodeName& name) const;
   // As in SeatResponse.
   bool has_leases(const NodeName& home) const { return guest_counts_.contains(home); }
 
@@ -77,6 +78,7 @@ class SeatRegistry : public StateMachine {
   void check_slots(TimePoint now, Viewer& viewer);
   void renew_lease(TimePoint now, const Entry& guest, Viewer& viewer,
                    const std::vector<const Entry*>& entries);
+  std::optional<ConnectionId> find_free_relay(TimePoint now, const ViewerKey& key);
   void run_check(TimePoint now, const Check& check);
   bool is_live(TimePoint now, ConnectionId relay) const;
   // Also asks for the next report.
@@ -87,6 +89,8 @@ class SeatRegistry : public StateMachine {
 
   std::map<ConnectionId, Relay> relays_;
   std::map<NodeName, ConnectionId> newest_connections_;
+  // Those whose last report had a free slot, by a hash of the name that all registrars share.
+  std::map<std::uint64_t, ConnectionId> free_relays_;
   // By the ticket's hash. One large table would stall the thread when it grows.
   std::vector<TicketMap> ticket_maps_;
   std::map<NodeName, std::size_t> guest_counts_;  // Seats that play without a slot, by home.

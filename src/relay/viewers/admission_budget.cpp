@@ -144,6 +144,11 @@ void AdmissionBudget::apply_verdict(TimePoint now, const SeatVerdict& verdict) {
   leases_.apply_verdict(now, verdict);
 }
 
+void AdmissionBudget::record_complete_view(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  leases_.record_complete_view(now);
+}
+
 std::set<ViewerKey> AdmissionBudget::update_leases(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   leases_.update_leases(now, is_cut_off_);

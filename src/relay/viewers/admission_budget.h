@@ -71,6 +71,7 @@ class AdmissionBudget {
   bool has_seats() const;
   std::vector<ViewerKey> list_viewers() const;
   void apply_verdict(TimePoint now, const SeatVerdict& verdict);
+  void record_complete_view(TimePoint now);
   // Returns the viewers whose seats have changed.
   std::set<ViewerKey> update_leases(TimePoint now);
 

@@ -166,6 +166,25 @@ TEST_P(MovedViewerTest, RelayOfALargeClusterResellsOnlyIfItHearsOfTheMoves) {
   EXPECT_EQ(resold_count, GetParam() ? 0 : capacity);
 }
 
+TEST_P(MovedViewerTest, RelayResellsTheSlotOfADemotedViewerOnlyIfARegistrarHearsEveryRelay) {
+  constexpr int capacity = 8;
+  admission.max_viewer_count = std::size_t{2} * capacity;
+  start_cluster(2, 30);
+  network.run_for(4s);
+  ASSERT_EQ(fill_relay("relay-0"), capacity);
+  if (GetParam()) partition_nodes({"relay-0", "encoder-1"});
+  for (int index = 0; index < capacity; ++index) {
+    ASSERT_EQ(request_join(*viewers[index], {.is_trial = true}), JoinResult::Admitted);
+    ASSERT_EQ(request_join(*viewers[index], {.is_standby = true}), JoinResult::Standby);
+  }
+  int resold_count = 0;
+  for (int step = 0; step < 15; ++step) {
+    network.run_for(1s);
+    resold_count += fill_relay("relay-0");
+  }
+  EXPECT_EQ(resold_count, GetParam() ? 0 : capacity);
+}
+
 INSTANTIATE_TEST_SUITE_P(IsPartitioned, MovedViewerTest, testing::Bool());
 
 TEST_F(AdmittedViewerTest, RelayWithoutFramesResellsTheSeatsOfViewersThatMovedAndLeft) {
@@ -355,32 +374,51 @@ TEST_F(AdmittedViewerTest, APartitionJustAfterAMoveResellsNothingWhileARelayIsDo
   EXPECT_EQ(fill_relay("relay-0"), 0);
 }
 
-TEST_F(AdmittedViewerTest, ViewersThatFailOverKeepTheirRelaysSlotsUntilTheyLeave) {
-  admission.max_viewer_count = 6;
-  start_cluster(1, 3);
-  ASSERT_EQ(fill_relay("relay-1"), 3);
-  ASSERT_EQ(fill_relay("relay-2"), 3);
-  network.run_for(2s);
-  std::vector<std::string> tokens;
-  for (const auto& viewer : viewers) {
-    if (viewer->response->result == JoinResult::Admitted)
-      tokens.push_back(viewer->response->resume_token);
+class FailedOverViewerTest : public AdmittedViewerTest {
+ protected:
+  // relay-1 takes the three viewers of relay-2 into its reserve. relay-0 has no viewer.
+  void SetUp() override {
+    admission.max_viewer_count = 6;
+    start_cluster(1, 3);
+    ASSERT_EQ(fill_relay("relay-1"), 3);
+    ASSERT_EQ(fill_relay("relay-2"), 3);
+    network.run_for(2s);
+    std::vector<std::string> tokens;
+    for (const auto& viewer : viewers) {
+      if (viewer->response->result == JoinResult::Admitted)
+        tokens.push_back(viewer->response->resume_token);
+    }
+    kill_node("relay-2");
+    for (int index = 3; index < 6; ++index)
+      moved_viewers.push_back(&join_viewer("relay-1", {.resume_token = tokens.at(index)}));
+    network.run_for(12s);
+    ASSERT_EQ(fill_relay("relay-1"), 0);
+    ASSERT_EQ(fill_relay("relay-0"), 0);
   }
-  kill_node("relay-2");
+
+  void close_moved_viewers() {
+    for (TestViewer* viewer : moved_viewers) viewer->close_connection();
+    network.run_for(8s);
+  }
+
   std::vector<TestViewer*> moved_viewers;
-  for (int index = 3; index < 6; ++index)
-    moved_viewers.push_back(&join_viewer("relay-1", {.resume_token = tokens.at(index)}));
-  network.run_for(12s);
-  ASSERT_EQ(fill_relay("relay-1"), 0);
-  ASSERT_EQ(fill_relay("relay-0"), 3);
+};
+
+TEST_F(FailedOverViewerTest, ViewersThatLeaveWhileTheirRelayIsDownReleaseTheReserve) {
+  close_moved_viewers();
+  EXPECT_EQ(fill_relay("relay-0"), 3);
+}
+
+TEST_F(FailedOverViewerTest, ViewersKeepOneSlotEachAfterTheirRelaysReturnUntilTheyLeave) {
   start_node("relay-2");
-  for (int step = 0; step < 30; ++step) {
+  int sold_count = 0;
+  for (int step = 0; step < 60; ++step) {
     network.run_for(100ms);
-    ASSERT_EQ(fill_relay("relay-2"), 0) << step;
+    sold_count += fill_relay("relay-2") + fill_relay("relay-0");
   }
-  for (TestViewer* viewer : moved_viewers) viewer->close_connection();
-  network.run_for(8s);
-  EXPECT_EQ(fill_relay("relay-2"), 3);
+  EXPECT_EQ(sold_count, 3);
+  close_moved_viewers();
+  EXPECT_EQ(fill_relay("relay-2") + fill_relay("relay-0"), 3);
 }
 
 // T38-2: the sums withheld a share of the used reserve, rounded up, on every relay.
