@@ -94,7 +94,7 @@ void SeatExchange::send_reports(TimePoint now) {
       });
   if (hears_all_relays_) budget_.record_complete_view(now);
   report_viewers(budget_.update_leases(now));
-  const bool has_free_slot = budget_.get_status().spare_viewer_count > 0 || !knows_leases(now);
+  const bool has_free_slot = budget_.has_free_slot() || !knows_leases(now);
   const auto poll_reports = [&](SeatFeed& feed) {
     std::vector<SeatReport> reports =
         feed.poll_reports(now, [&](const ViewerKey& key) { return budget_.get_seat(key); });

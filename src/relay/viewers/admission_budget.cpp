@@ -173,6 +173,11 @@ double AdmissionBudget::get_egress_share_mbps(std::span<const ReservationId> ids
          (options_.egress_mbps - reserved_mbps) * session_fraction;
 }
 
+bool AdmissionBudget::has_free_slot() const {
+  const std::scoped_lock lock(mutex_);
+  return get_capacity_for_new_viewers().count_viewers(min_rate_kbps_) > 0;
+}
+
 AdmissionStatus AdmissionBudget::get_status() const {
   const std::scoped_lock lock(mutex_);
   return {

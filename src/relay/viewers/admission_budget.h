@@ -83,6 +83,8 @@ class AdmissionBudget {
   void set_cut_off(bool is_cut_off) { is_cut_off_ = is_cut_off; }
   void set_cluster_full(bool is_full) { is_cluster_full_ = is_full; }
   bool is_cluster_full() const { return is_cluster_full_; }
+  // For a viewer of the stage with the lowest base-layer cap.
+  bool has_free_slot() const;
   // Counts spare viewers of the stage with the highest base-layer cap.
   AdmissionStatus get_status() const;
   ClaimLedger& get_claim_ledger() { return claim_ledger_; }

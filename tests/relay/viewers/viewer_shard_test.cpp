@@ -152,6 +152,18 @@ TEST_F(ViewerShardTest, FullRelayRedirectsOnlyWhileAnotherHasCapacity) {
   }
 }
 
+TEST_F(ViewerShardTest, StageThatFitsNoRelayDoesNotMakeTheClusterFull) {
+  admission.max_viewer_count = 2;
+  start_cluster(1, 2);
+  membership.stages.push_back({.name = "side", .base_layer_cap_mbps = 2 * admission.egress_mbps});
+  broadcast_membership();
+  add_viewer("relay-0");
+  network.run_for(4s);
+  TestViewer& newcomer = connect_peer("relay-0");
+  EXPECT_EQ(request_join(newcomer, {.stage = "main", .ticket = issue_ticket()}), JoinResult::Full);
+  EXPECT_TRUE(newcomer.response->redirect);
+}
+
 class CpuRedirectTest : public ViewerShardTest {
  protected:
   // Without frames, a thread assumes that it can serve 500 viewers.
