@@ -75,6 +75,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [encoder-overlap](encoder-overlap.md) | Binning images on arrival, and their stalls in TCP |
 | [slices-in-the-codec](slices-in-the-codec.md) | Bitstream version 3 in the product: bytes, seams, real heads, latency and memory |
 | [slice-format](slice-format.md) | The specification of bitstream version 3, its packets, subscriptions and archive |
+| [tile-path](tile-path.md) | Tiles on the backbone and in the archive: flows, shared parents, fast forms, supplements |
 | [slice-plan](slice-plan.md) | The steps to implement those, in four tracks |
 | [two-forms-or-keyframes](two-forms-or-keyframes.md) | Two forms of every frame, against periodic keyframes |
 | [audio](audio.md) | The audio clock, and playout in step with the picture |
