@@ -72,7 +72,11 @@ void SlicePlanner::plan_cuts(const FrameState& frame) {
   for (const PriorityBox& box : options_.priority_boxes)
     regions.push_back(round_to_cells(box.bounds, grid_, cell_level_));
   const std::span<const VoxelCoordinates> heads = find_heads(frame);
-  const double ideal_count = 1.0 * frame.source->levels[0].node_count / options_.voxels_per_slice;
+  // The limit on slices does not bound those of all tiles together, and each costs bytes at every
+  // rung. So a tile's slices have the area that they have with 4 mm voxels.
+  const int counted_level = frame.header.tile && frame.ladder.is_live ? cell_level_ - 4 : 0;
+  const double ideal_count =
+      1.0 * frame.source->levels[counted_level].node_count / options_.voxels_per_slice;
   // The planner rounds its count up. A head counts as half a slice, but adds more than one.
   const auto head_count = static_cast<double>(heads.size());
   const double body_count =
