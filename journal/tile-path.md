@@ -45,7 +45,7 @@ The final design with eight children, in ms from the encoders' last layer to a c
 | 40; 600, two runs | 8.7-9.4, 15.1 | 13.1-14.3, 21.5-25.3 | 14.7-16.2, 23.1-29.7 | 0.66 | All; 80% |
 | 63; 300 | 9.1, 26.9 | 16.1, 48.5 | 19.5, 51.7 | 0.69 | 41% |
 
-The last tiles are last because one thread sends them in turn. With 20 tiles a root sends 5 MB for each frame, of which 3.5 MB follow the last layer. On a 10 Gbit/s card that takes 2.8 ms, against the 8 measured.
+The last tiles are last because one thread sends them in turn. With 20 tiles a root sends 5 MB for each frame, about half of them after the last layer. On a 10 Gbit/s card those would take 2 ms, against the 8 measured.
 A root's profile is flat: 52% is the kernel, and half of that the wakeups of receivers on loopback; 7% is AES, and 8% the allocator. Further gains need a second sending thread.
 The cost follows the number of flows more than the bytes, and near 0.7 cores a root starts to shed layers. So about 40 tiles is the limit for a root with eight children.
 
@@ -81,7 +81,7 @@ and the selector needs the costs of the layers above its choice. A limit from ea
 A decoder keeps only the references of the previous frame's tiles. So a tile is stored in key form after any frame that lacks it, and also if it has no frame itself, since a supplement may add that.
 
 I first left the work on the archive node's event loop. A second of 300 Mbit/s is 16 MB, and takes 25 to 50 ms to cut and 30 to 55 to serialize; a merge takes 30 to 70 more. On 40 virtual machines, where page faults are slow,
-each node then dropped 120,000 to 245,000 packets in 30 s and fell 4 s behind. Each drop forced a merge, which caused more drops. That work now runs on two workers, and the process keeps its freed heap.
+each node then dropped 115,000 to 245,000 packets in 30 s and fell 4 s behind. I infer that the drops forced merges, which caused more drops. That work now runs on two workers, and the process keeps its freed heap.
 
 Simulated with six tiles: partitions of a tile encoder from the archive, from the encoders and from the relays, a root's power loss, 4 s without archive nodes with a tile encoder's power loss, a hold, and 2% loss.
 Every frame was reported, none differed, and no held frame was displayed or exported. The only frames without a tile were those at the start, and those whose encoder was unreachable at the report.

@@ -77,7 +77,8 @@ Status run_archive_role(RoleHost& host) {
                     std::bind_front(&ArchiveNode::handle_request, &node));
   host.run_role(node, [&](TimePoint) {
     nlohmann::json description = describe_archive(node.get_status(), disk);
-    if (description["error"] == "") description["error"] = viewings->get_error();
+    if (description["error"].get<std::string>().empty())
+      description["error"] = viewings->get_error();
     return description;
   });
   return {};
