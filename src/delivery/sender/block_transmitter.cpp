@@ -88,11 +88,17 @@ void BlockTransmitter::add_parity(TimePoint now, RingBuffer<FragmentRange>& queu
   BlockEntry& entry = blocks_[data.block_index];
   if (deferred_parity_) queues_[Detail].push_back(*std::exchange(deferred_parity_, std::nullopt));
   const Duration lifetime = entry.schedule.repair_deadline - now;
+  const ParityOptions& options = parity_policy_.get_options();
+  // Only a viewer defers parity, and its sender allows none behind a backlog or a policer.
+  const bool allows_spare_parity = options.defers_base_parity && options.max_packet_count > 0;
   const std::uint32_t row_count =
-      is_reliable_ ? 0 : parity_policy_.choose_row_count(data.count, lifetime, get_link());
-  const bool is_deferred = parity_policy_.get_options().defers_base_parity &&
-                           entry.content.is_urgent() && entry.content.frame_index &&
-                           !entry.content.is_last;
+      is_reliable_
+          ? 0
+          : std::max(
+                parity_policy_.choose_row_count(data.count, lifetime, get_link()),
+                allows_spare_parity ? spare_parity_.choose_row_count(data.count, get_link()) : 0);
+  const bool is_deferred = options.defers_base_parity && entry.content.is_urgent() &&
+                           entry.content.frame_index && !entry.content.is_last;
   entry.parity.emplace(data.count, is_deferred ? std::min(row_count, data.count) : row_count);
   if (row_count == 0) return;
   if (entry.private_block) entry.private_block->expect_parity(entry.parity->get_packet_count());
@@ -381,6 +387,7 @@ void BlockTransmitter::process_gap(TimePoint now, const SequenceGap& gap) {
   gap_packet_end_ = gap_end;
   counters_.lost_packet_count += gap_end - gap_begin;
   parity_policy_.add_gap(gap_end - gap_begin, get_link());
+  spare_parity_.add_gap(gap_end - gap_begin);
 
   auto index = unacknowledged_burst_index_;
   while (index > bursts_.get_begin_index() && bursts_[index - 1].get_end_packet_index() > gap_begin)

@@ -9,6 +9,7 @@
 #include "delivery/sender/pacing.h"
 #include "delivery/sender/parity_coverage.h"
 #include "delivery/sender/parity_policy.h"
+#include "delivery/sender/spare_parity.h"
 #include "delivery/wire/media_feedback.h"
 #include "timing/layer_age_log.h"
 
@@ -142,6 +143,7 @@ class BlockTransmitter {
 
   LinkEstimator link_;
   ParityPolicy parity_policy_;
+  SpareParity spare_parity_;
   std::optional<FragmentRange> deferred_parity_;  // Follows the next block.
   TransmitCounters counters_;
   std::vector<AbandonedLayer> abandoned_layers_;
