@@ -217,6 +217,11 @@ TimePoint PlayoutBuffer::get_latest_display_time(const PendingFrame& pending) co
                 playout_time + max_repair_lateness, get_expiry_time(pending)}));
 }
 
+// Returns when the displayed frame must be replaced, even if frames are hidden.
+TimePoint PlayoutBuffer::get_hold_deadline() const {
+  return std::min(hold_end_time_, last_display_time_ + max_hold_interval);
+}
+
 // While no frames arrive, the buffered ones are displayed late, which shortens the freeze that may
 // follow. After a late frame, the next one waits for a later refresh, so that both are displayed.
 TimePoint PlayoutBuffer::get_smoothed_playout_time(TimePoint now,
@@ -275,16 +280,24 @@ void PlayoutBuffer::update_next_decode_time() {
   }
   const Duration capture_gap = pending->frame.frame_id.capture_time - *last_capture_time_;
   const bool lacks_predecessor = 2 * capture_gap > 3 * frame_interval_.get_interval();
+  const auto next = pending + 1;
+  const bool has_complete_next = next != pending_frames_.end() && next->is_complete();
   const TimePoint finish_time = pending->is_complete() && !lacks_predecessor
                                     ? get_playout_time(*pending) - decode_time_.get_lead_time()
                                     : get_latest_display_time(*pending);
   next_decode_time_ = finish_time - display_lead_ - predict_decode_duration(*pending);
   if (!pending->is_complete()) {
     // If this frame is hidden too, its successor must be ready by finish_time.
-    const auto next = pending + 1;
-    if (flash_filter_.is_last_frame_hidden() && next != pending_frames_.end() &&
-        next->is_complete())
+    if (flash_filter_.is_last_frame_hidden() && has_complete_next) {
       next_decode_time_ -= predict_decode_duration(*next);
+    } else if (has_complete_next && flash_filter_.is_whole(*next) &&
+               flash_filter_.may_be_flash(*pending, frame_interval_.get_interval())) {
+      // After a longer wait for its repair, it could no longer be hidden.
+      next_decode_time_ =
+          std::min(next_decode_time_, get_hold_deadline() - display_lead_ -
+                                          predict_decode_duration(*pending) -
+                                          predict_decode_duration(*next) - arrival_burst_duration);
+    }
     next_decode_time_ =
         std::max(next_decode_time_, pending->last_arrival_time + arrival_burst_duration);
   }
@@ -360,10 +373,9 @@ void PlayoutBuffer::prepare_job(TimePoint now, PendingFrame& pending) {
   const bool is_expiring = get_nominal_playout_time(pending) + frame_interval_.get_interval() / 2 >=
                            get_expiry_time(pending);
   // A frame that has waited for a repair leaves its successor no time to prevent a freeze.
-  const TimePoint hold_deadline = std::min(hold_end_time_, last_display_time_ + max_hold_interval);
   const bool can_hold =
       later_frames.empty() ||
-      now + display_lead_ + predict_decode_duration(later_frames.front()) <= hold_deadline;
+      now + display_lead_ + predict_decode_duration(later_frames.front()) <= get_hold_deadline();
   const bool is_hidden =
       can_hold &&
       flash_filter_.should_hide_frame(job_.frame, pending.hints, later_frames,

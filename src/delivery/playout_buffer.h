@@ -66,6 +66,7 @@ class PlayoutBuffer {
   TimePoint get_nominal_playout_time(const PendingFrame& pending) const;
   TimePoint get_playout_time(const PendingFrame& pending) const;
   TimePoint get_latest_display_time(const PendingFrame& pending) const;
+  TimePoint get_hold_deadline() const;
   TimePoint get_smoothed_playout_time(TimePoint now, const PendingFrame& pending) const;
   bool is_age_valid(Duration age) const;
   bool was_frame_skipped(ClusterTime capture_time) const;

@@ -212,6 +212,7 @@ TEST(PlayoutBuffer, HidingAFrameThatWaitedForARepairCausesNoFreeze) {
       playout.finish_decode(now, true, duration);
       if (next_display_time > arrival_time + max_frame_age) continue;  // Hidden.
       if (index > 80) EXPECT_LE(to_milliseconds(next_display_time - display_time), 86) << index;
+      if (index > 80) EXPECT_EQ(job->frame.units.size(), layer_count) << index;
       display_time = next_display_time;
     }
   }

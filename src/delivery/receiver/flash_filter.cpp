@@ -78,6 +78,11 @@ bool FlashFilter::can_omit_frame(ClusterTime capture_time, Duration frame_interv
   return is_omission_allowed(extend_mask(capture_time, frame_interval) | 1);
 }
 
+bool FlashFilter::may_be_flash(const PendingFrame& pending, Duration frame_interval) const {
+  return is_coarse(pending.frame, pending.hints, pending.tiles) &&
+         can_omit_frame(pending.frame.frame_id.capture_time, frame_interval);
+}
+
 bool FlashFilter::should_hide_frame(const FrameUnits& frame, std::span<const SliceHint> hints,
                                     std::span<const PendingFrame> later_frames,
                                     Duration frame_interval, bool is_expiring,
@@ -89,7 +94,7 @@ bool FlashFilter::should_hide_frame(const FrameUnits& frame, std::span<const Sli
     if (!is_omission_allowed(extend_mask(later.frame.frame_id.capture_time, frame_interval) >> 1,
                              is_expiring))
       break;
-    if (later.is_complete() && !is_coarse(later.frame, later.hints, later.tiles)) return true;
+    if (is_whole(later)) return true;
   }
   // Directly after a displayed frame, the cause is probably a jitter peak that ends soon.
   return is_expiring && std::ranges::none_of(later_frames, &PendingFrame::is_complete) &&

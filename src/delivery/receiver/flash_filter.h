@@ -13,6 +13,11 @@ class FlashFilter {
  public:
   // True if the frame rate and the interval between frames remain acceptable without this frame.
   bool can_omit_frame(ClusterTime capture_time, Duration frame_interval) const;
+  // True if pending, as it has arrived, would be hidden before a whole frame.
+  bool may_be_flash(const PendingFrame& pending, Duration frame_interval) const;
+  bool is_whole(const PendingFrame& pending) const {
+    return pending.is_complete() && !is_coarse(pending.frame, pending.hints, pending.tiles);
+  }
   // frame has the units that would be decoded. is_expiring: its deadline does not let it wait until
   // later_frames are complete. tiles has at least those of frame.
   bool should_hide_frame(const FrameUnits& frame, std::span<const SliceHint> hints,
