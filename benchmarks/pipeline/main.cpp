@@ -56,6 +56,7 @@ struct BenchmarkOptions {
   int thread_count = 4;
   int layer_limit = max_layer_count;
   std::string baseline_path;
+  bool is_tile = false;
   bool has_all_deltas = false;
   bool prints_json = false;
 };
@@ -77,7 +78,9 @@ Json measure_scene(const BenchmarkOptions& options, const std::string& name) {
   description.segments = {scene_segments.at(name)};
   const SceneGenerator scene(description);
   if (options.measurement == "speed") {
-    return measure_speed(scene, options.frame_count, options.thread_count, options.layer_limit);
+    return measure_speed(
+        scene, options.frame_count, options.thread_count, options.layer_limit,
+        options.is_tile ? std::optional(options.tiles.voxel_size_mm) : std::nullopt);
   }
   if (options.measurement == "tiles") {
     TileSetup setup = options.tiles;
@@ -140,8 +143,9 @@ int run_benchmark(int argument_count, char** arguments) {
   app.add_flag("--all-deltas", options.has_all_deltas, "delta only");
   app.add_option("--tiles", options.tiles.tile_count, "tiles only")
       ->check(CLI::Range(1, max_tile_count - 1));
-  app.add_option("--voxel-size-mm", options.tiles.voxel_size_mm, "tiles only")
+  app.add_option("--voxel-size-mm", options.tiles.voxel_size_mm, "tiles, and speed --as-tile")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--as-tile", options.is_tile, "speed only");
   app.add_flag("--key-only", options.tiles.key_only, "tiles only");
   app.add_option("--volume", options.scene.volume_m, "Width, depth and height in meters");
   app.add_flag("--json", options.prints_json);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ctime>
+#include <optional>
 #include <vector>
 
 #include "scene/scene_generator.h"
@@ -7,6 +9,13 @@
 namespace voxcast {
 
 inline constexpr double benchmark_frame_rate_hz = 30;
+
+template <typename Action>
+double measure_cpu_ms(Action action) {
+  const std::clock_t start = std::clock();
+  action();
+  return 1000.0 * (std::clock() - start) / CLOCKS_PER_SEC;
+}
 
 // Means per frame for one prefix of the layers.
 struct PrefixRate {
@@ -48,8 +57,9 @@ struct SpeedMeasurement {
   double top_point_count = 0;  // Their mean number of coded points.
 };
 
+// With tile_voxel_size_mm, the scene is encoded as one tile.
 SpeedMeasurement measure_speed(const SceneGenerator& scene, int frame_count, int thread_count,
-                               int layer_limit);
+                               int layer_limit, std::optional<double> tile_voxel_size_mm);
 
 struct TileSetup {
   int tile_count = 8;

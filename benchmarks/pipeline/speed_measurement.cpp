@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <cmath>
-#include <ctime>
 #include <mutex>
 #include <thread>
 
@@ -16,13 +15,6 @@ constexpr std::size_t warmup_frame_count = 10;
 // The images of a frame arrive evenly within this time.
 constexpr Duration sensor_latency_spread = 20ms;
 
-template <typename Action>
-double measure_cpu_ms(Action action) {
-  const std::clock_t start = std::clock();
-  action();
-  return 1000.0 * (std::clock() - start) / CLOCKS_PER_SEC;
-}
-
 double select_quantile(std::vector<double> values, double fraction) {
   if (values.empty()) return NAN;
   std::ranges::sort(values);
@@ -31,7 +23,7 @@ double select_quantile(std::vector<double> values, double fraction) {
 
 // Submits frames in real time. Their capture times are the times of submission.
 void run_pipeline(const StageRecord& stage, std::vector<CapturedFrame>& frames, int thread_count,
-                  int layer_limit, SpeedMeasurement& result) {
+                  int layer_limit, std::optional<Tile> tile, SpeedMeasurement& result) {
   const auto get_time = [] { return ClusterTime(get_monotonic_time().time_since_epoch()); };
   const auto get_due_time = [start_time = get_time()](std::size_t frame_index) {
     return start_time + from_seconds(frame_index / benchmark_frame_rate_hz);
@@ -59,7 +51,8 @@ void run_pipeline(const StageRecord& stage, std::vector<CapturedFrame>& frames, 
       pipeline.prepare_image(image);
     }
     const ClusterTime capture_time = frames[index].capture_time = get_time();
-    pipeline.submit_frame(std::move(frames[index]), {capture_time, layer_limit});
+    pipeline.submit_frame(std::move(frames[index]),
+                          {.capture_time = capture_time, .layer_limit = layer_limit, .tile = tile});
   }
   for (CapturePipelineStatus status;
        status.error.empty() &&
@@ -79,9 +72,10 @@ void run_pipeline(const StageRecord& stage, std::vector<CapturedFrame>& frames, 
 }  // namespace
 
 SpeedMeasurement measure_speed(const SceneGenerator& scene, int frame_count, int thread_count,
-                               int layer_limit) {
+                               int layer_limit, std::optional<double> tile_voxel_size_mm) {
   std::vector<CapturedFrame> frames(warmup_frame_count + frame_count);
-  const StageRecord stage{.volume_m = scene.get_description().volume_m};
+  StageRecord stage{.volume_m = scene.get_description().volume_m};
+  if (tile_voxel_size_mm) stage.voxel_size_m = *tile_voxel_size_mm / 1000;
   const auto render_frames = [&] {
     for (std::size_t index = 0; index < frames.size(); ++index) {
       frames[index].images = scene.render_all_images(index / benchmark_frame_rate_hz);
@@ -89,12 +83,13 @@ SpeedMeasurement measure_speed(const SceneGenerator& scene, int frame_count, int
     }
   };
   const auto fuse_frames = [&] {
-    FrameFuser fuser({.volume_m = stage.volume_m});
+    FrameFuser fuser({.volume_m = stage.volume_m, .voxel_size_m = stage.voxel_size_m});
     for (const CapturedFrame& frame : frames) fuser.fuse_images(frame.images);
   };
   SpeedMeasurement result;
   const auto encode_frames = [&] {
-    run_pipeline(stage, frames, thread_count, layer_limit, result);
+    run_pipeline(stage, frames, thread_count, layer_limit,
+                 tile_voxel_size_mm ? std::optional(Tile()) : std::nullopt, result);
   };
   result.render_ms = measure_cpu_ms(render_frames) / frames.size();
   result.fusion_ms = measure_cpu_ms(fuse_frames) / frames.size();

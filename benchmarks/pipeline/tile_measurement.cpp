@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <cmath>
-#include <ctime>
 #include <deque>
 
 #include "codec/frame_decoder.h"
@@ -18,13 +17,6 @@ constexpr int warmup_frame_count = 3;
 constexpr int rung_layer_count = 5;  // Geometry of 16 mm and its track, in a large frame's ladder.
 constexpr double seam_width_m = 0.016;
 constexpr int layout_frame_interval = 6;
-
-template <typename Action>
-double measure_cpu_ms(Action action) {
-  const std::clock_t start = std::clock();
-  action();
-  return 1000.0 * (std::clock() - start) / CLOCKS_PER_SEC;
-}
 
 // Returns the larger of the two RMS distances, over the points that is_selected accepts.
 double measure_error_mm(const PointCloud& points, const PointCloud& reference,
