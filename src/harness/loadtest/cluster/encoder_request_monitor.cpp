@@ -18,14 +18,16 @@ void EncoderRequestMonitor::add_to_record(RunRecord& record) const {
     record.encoder_traffic[second].keyframe_request_count = request_counts_[second];
   }
   record.diagnostics.insert(tile_diagnostics_.begin(), tile_diagnostics_.end());
+  for (const auto& [name, samples] : tile_samples_)
+    record.diagnostics[name] = *std::next(samples.begin(), std::ssize(samples) / 2);
 }
 
 void EncoderRequestMonitor::record_tile_times(const std::string& status) {
   std::ignore = convert_json(status, [this](const nlohmann::json& json) {
     for (const nlohmann::json& stage : json.at("stages")) {
       if (stage.value("tile_count", 0) == 0 || stage.at("planner") != json.at("name")) continue;
-      tile_diagnostics_["tile_count"] = stage.at("tile_count");
-      tile_diagnostics_["tile_point_count"] = stage.at("point_count");
+      tile_samples_["tile_count"].insert(stage.at("tile_count").get<double>());
+      tile_samples_["tile_point_count"].insert(stage.at("point_count").get<double>());
       for (const std::string name : {"half_of_tiles", "most_tiles", "all_tiles"}) {
         for (const char* quantile : {"_p50", "_p99"})
           tile_diagnostics_[name + quantile + "_ms"] =

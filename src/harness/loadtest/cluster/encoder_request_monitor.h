@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "core/state_machine.h"
@@ -33,6 +34,7 @@ class EncoderRequestMonitor : public StateMachine {
   std::vector<std::uint64_t> totals_;                         // By encoder.
   std::vector<std::optional<std::uint64_t>> request_counts_;  // By second.
   std::map<std::string, double> tile_diagnostics_;
+  std::map<std::string, std::multiset<double>> tile_samples_;  // Their medians are diagnostics.
 };
 
 }  // namespace voxcast
