@@ -69,6 +69,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [band-pictures](band-pictures.md) | A real face in a band, before and after |
 | [rig-reading](rig-reading.md) | Threads that read the rigs of a large stage, and the encoder's heap |
 | [tile-design](tile-design.md) | One stage on many encoders: margins, tracking, missing tiles and the base layer |
+| [tile-planning](tile-planning.md) | Who plans tiles, how many, saturated and cold tiles, spares against hot standbys |
+| [tile-time-table](tile-time-table.md) | Where the time of a tiled frame goes |
 | [tiles-to-viewers](tiles-to-viewers.md) | One selector for all tiles, tile blocks, late tiles, and scoring them |
 | [repeated-cells](repeated-cells.md) | The temporal filter, geometry deltas and repeated slices |
 | [keeping-the-set](keeping-the-set.md) | The set in `stage calibrate --empty` |

@@ -55,7 +55,7 @@ Shedding under overload limits layers today. It should become a limit on the byt
 | D4 | An encoder runs a tile; the base encoders run subsampled images, with 96 mm cells if 64 do not fit (after A5, B5) | `encoder/encoder_node.cpp`, `capture_pipeline.cpp`, `effort_controller.cpp`, `harness/simulator/roles/encoder_process.cpp` | `ensemble_small.toml`; the time table |
 | D5 | Tiles in spools, segments and replay | `archive/segment.h`, `segment_merger.cpp`, `segment_cutter.cpp`, `spool/`, `replay/` | P4; stored data of every release opens |
 
-B5 and D5 are done; see [tile-path](tile-path.md).
+D1 to D4 are done; see [tile-planning](tile-planning.md). So are B5 and D5; see [tile-path](tile-path.md).
 
 D is the longest track. Whoever finishes A or C first takes D5. Keeping the set in `calibrate --empty`, the operator's priority boxes and
 `voxcast up`'s options are independent of all four.
