@@ -82,6 +82,8 @@ A decoder keeps only the references of the previous frame's tiles. So a tile is 
 
 I first left the work on the archive node's event loop. A second of 300 Mbit/s is 16 MB, and takes 25 to 50 ms to cut and 30 to 55 to serialize; a merge takes 30 to 70 more. On 40 virtual machines, where page faults are slow,
 each node then dropped 115,000 to 245,000 packets in 30 s and fell 4 s behind. I infer that the drops forced merges, which caused more drops. That work now runs on two workers, and the process keeps its freed heap.
+In the next run, which also lacked the fast forms, no archive node dropped a packet, and four samples of the lag were 0.8 to 1.6 s. A root's memory fell from 400 to 100 MB, but one or both roots still shed layers in three of the four samples:
+those machines send through a tunnel that segments and checksums each packet in software.
 
 Simulated with six tiles: partitions of a tile encoder from the archive, from the encoders and from the relays, a root's power loss, 4 s without archive nodes with a tile encoder's power loss, a hold, and 2% loss.
 Every frame was reported, none differed, and no held frame was displayed or exported. The only frames without a tile were those at the start, and those whose encoder was unreachable at the report.
