@@ -102,6 +102,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [competing-traffic](competing-traffic.md) | Downloads and other viewers on one link |
 | [repair-and-playout](repair-and-playout.md) | Loss repair, the playout delay and resuming after a failover |
 | [playout-margin](playout-margin.md) | One margin from the measured lateness, and why frames were late |
+| [real-time-priority](real-time-priority.md) | Why threads waited on a half-idle machine, and the encoder's page faults |
+| [shorter-delay](shorter-delay.md) | Audio from a standby relay, spare parity, and the arena's and band's tables |
 | [parity](parity.md) | Repair without a round trip, and redundant audio |
 | [steady-picture](steady-picture.md) | Causes of quality switches, headroom and hidden frames; ablation and count of the tuning numbers |
 | [distant-viewers](distant-viewers.md) | Telling a long path from a queue, the datagram size, and late sound |

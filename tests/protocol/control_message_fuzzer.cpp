@@ -1,6 +1,7 @@
 #include <cstdlib>
 
 #include "delivery/wire/frame_messages.h"
+#include "protocol/audio_messages.h"
 #include "protocol/capture_clock.h"
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
@@ -52,6 +53,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                     ForwardedResponse, OutboundNodeList, AddressedRequest, SignedPayload>(
       {data, size});
   check_round_trips<FrameNotice, FrameRequest, TileEncoderList, TilePlan, TileReport>({data, size});
+  check_round_trips<AudioRequest, AudioResponse>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }
