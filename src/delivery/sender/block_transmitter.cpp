@@ -17,6 +17,19 @@ constexpr std::uint32_t extra_repair_allowance = 8;
 // With so few packets in a frame, a loss burst takes several frames, and a loss shows too late for
 // a repair. The base layer is then sent twice, half of a frame interval apart.
 constexpr std::uint64_t max_sparse_frame_packet_count = 3;
+// A short packet ends a GSO send. One that parity follows is padded if the block has this many
+// fragments, which costs at most 2% of its bytes on average.
+constexpr std::uint32_t min_padded_fragment_count = 25;
+
+// The thread's private blocks that have been sent. The last one is still in the processor's cache.
+thread_local std::vector<std::unique_ptr<OutgoingBlock>> spare_blocks;
+
+void recycle_block(std::unique_ptr<OutgoingBlock>& block) {
+  constexpr std::size_t max_spare_block_count = 256;
+  if (block && spare_blocks.size() < max_spare_block_count)
+    spare_blocks.push_back(std::move(block));
+  block.reset();
+}
 
 }  // namespace
 
@@ -31,10 +44,6 @@ BlockTransmitter::BlockTransmitter(Transport& transport, ConnectionId connection
 
 void BlockTransmitter::add_block(const BlockContent& content, const BlockSchedule& schedule) {
   BlockEntry& entry = blocks_.push_back({.schedule = schedule, .content = content});
-  if (content.is_private()) {
-    entry.private_block = std::make_unique<OutgoingBlock>();
-    entry.private_block->assign_content(*store_, content);
-  }
   const FragmentRange fragments{blocks_.get_end_index() - 1, 0,
                                 get_block(entry).get_fragment_count()};
   entry.repair_allowance = fragments.count + extra_repair_allowance;
@@ -76,7 +85,9 @@ TimePoint BlockTransmitter::send_queued_bursts(TimePoint now, const Pacing& paci
       send_time = std::max(send_time, now) + from_seconds(size / pacing.rate);
       pending.first_index += count;
       pending.count -= count;
-      if (pending.count == 0) queue.pop_front();
+      if (pending.count > 0) continue;
+      recycle_block(blocks_[pending.block_index].private_block);
+      queue.pop_front();
     }
   }
   return no_timeout;
@@ -101,7 +112,7 @@ void BlockTransmitter::add_parity(TimePoint now, RingBuffer<FragmentRange>& queu
                            entry.content.frame_index && !entry.content.is_last;
   entry.parity.emplace(data.count, is_deferred ? std::min(row_count, data.count) : row_count);
   if (row_count == 0) return;
-  if (entry.private_block) entry.private_block->expect_parity(entry.parity->get_packet_count());
+  if (entry.content.is_private()) get_block(entry).expect_parity(entry.parity->get_packet_count());
   if (is_deferred) {
     deferred_parity_ = {data.block_index, data.count, entry.parity->get_packet_count()};
   } else {
@@ -206,7 +217,14 @@ void BlockTransmitter::prefetch_queues() const {
 }
 
 OutgoingBlock& BlockTransmitter::get_block(const BlockEntry& entry) const {
-  return entry.private_block ? *entry.private_block : store_->get_block(entry.content);
+  if (!entry.content.is_private()) return store_->get_block(entry.content);
+  if (!entry.private_block) {
+    if (spare_blocks.empty()) spare_blocks.push_back(std::make_unique<OutgoingBlock>());
+    entry.private_block = std::move(spare_blocks.back());
+    spare_blocks.pop_back();
+    entry.private_block->assign_content(*store_, entry.content);
+  }
+  return *entry.private_block;
 }
 
 bool BlockTransmitter::is_block_live(TimePoint now, std::uint64_t block_index) const {
@@ -244,8 +262,12 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
   for (std::uint32_t offset = 0; offset < fragments.count; ++offset) {
     const MutableByteSpan message = block.get_message(packet.fragment_index);
     std::ranges::copy(serialize_media_header(packet), message.begin());
-    const ByteSpan padding =
-        pacing.pads_blocks ? ByteSpan(zeros).subspan(message.size()) : ByteSpan();
+    const bool precedes_parity =
+        packet.fragment_index + 1 == packet.fragment_count && offset + 1 < fragments.count &&
+        packet.fragment_count >= min_padded_fragment_count && block.get_content().is_private();
+    const ByteSpan padding = pacing.pads_blocks || precedes_parity
+                                 ? ByteSpan(zeros).subspan(message.size())
+                                 : ByteSpan();
     const std::array<ByteSpan, 2> parts{message, padding};
     transport_->send_message(connection_, std::span(parts).first(padding.empty() ? 1 : 2));
     size += message.size() + padding.size();

@@ -80,9 +80,10 @@ class BlockTransmitter {
  private:
   struct BlockEntry {
     BlockSchedule schedule;
-    std::uint32_t repair_allowance = 0;            // Packets that may still be retransmitted.
-    std::unique_ptr<OutgoingBlock> private_block;  // Null for a shared one.
-    std::optional<ParityCoverage> parity;          // Chosen when the block starts to leave.
+    std::uint32_t repair_allowance = 0;  // Packets that may still be retransmitted.
+    // Only while its fragments are queued. A repair builds it again.
+    mutable std::unique_ptr<OutgoingBlock> private_block;
+    std::optional<ParityCoverage> parity;  // Chosen when the block starts to leave.
     BlockContent content;
   };
   struct FragmentRange {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <utility>
 
 #include "codec/frame_units.h"
+#include "core/prefetch.h"
 #include "delivery/frame_store.h"
 
 namespace voxcast {
@@ -15,9 +15,6 @@ namespace {
 constexpr std::size_t max_cached_block_count = 32;
 // Only backbone senders read a tile's store, and all send its newest blocks.
 constexpr std::size_t max_cached_tile_block_count = 6;
-
-// The memory of the parity that a private block has sent, for the thread's next one.
-thread_local std::vector<FragmentBytes> spare_parity_sums;
 
 }  // namespace
 
@@ -30,7 +27,6 @@ TileBlock::TileBlock(const BlockHeader& header) {
 void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& content) {
   content_ = content;
   if (content.tile_block) {
-    parts_.reserve(1 + content.tile_block->payloads.size());
     parts_.assign(
         1, {.bytes = content.tile_block->serialized_header, .layer_index = content.layer_begin});
     for (const ByteSpan payload : content.tile_block->payloads)
@@ -41,6 +37,7 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
   std::uint32_t size = 0;
   for (Part& part : parts_) part.end_offset = size += static_cast<std::uint32_t>(part.bytes.size());
   fragment_count_ = static_cast<std::uint32_t>((size + fragment_size - 1) / fragment_size);
+  next_fragment_index_ = next_part_index_ = 0;
   parity_sums_.clear();
   has_fragment_.clear();
 }
@@ -51,11 +48,6 @@ void OutgoingBlock::add_frame_parts(const FrameStore& store) {
   header.clear();
   header.is_last = content.is_last;
   header.hints.assign(content.hints.begin(), content.hints.begin() + content.hint_count);
-  int unit_count = 0;
-  for (int index = content.layer_begin; index < content.layer_end; ++index)
-    unit_count += std::popcount(content.key_slices[index] | content.delta_slices[index] |
-                                content.fast_slices[index]);
-  parts_.reserve(1 + content.audio_count + unit_count);
   parts_.assign(1, {.layer_index = content.layer_begin});
   for (std::size_t offset = 0; offset < content.audio_count; ++offset) {
     const AudioPacket& packet = store.get_audio()[content.first_audio_index + offset].packet;
@@ -67,9 +59,7 @@ void OutgoingBlock::add_frame_parts(const FrameStore& store) {
       continue;
     add_layer(*store.get_frames()[*content.frame_index].layers[index], header);
   }
-  thread_local Bytes serialized_header;
-  serialize_block_header(header, serialized_header);
-  serialized_header_ = serialized_header;
+  serialize_block_header(header, serialized_header_);
   parts_.front().bytes = serialized_header_;
 }
 
@@ -79,7 +69,6 @@ int OutgoingBlock::get_layer_index(std::uint32_t fragment_index) const {
 
 void OutgoingBlock::expect_parity(std::uint32_t packet_count) {
   if (!content_.is_private() || packet_count == 0) return;
-  parity_sums_.swap(spare_parity_sums);
   parity_sums_.assign(packet_count, {});
   summed_fragment_count_ = 0;
 }
@@ -96,16 +85,35 @@ std::size_t OutgoingBlock::get_fragment_size(std::size_t fragment_index) const {
   return std::min(fragment_size, parts_.back().end_offset - fragment_index * fragment_size);
 }
 
-ByteSpan OutgoingBlock::copy_fragment(std::size_t fragment_index, std::uint8_t* output) const {
-  const ByteSpan fragment(output, get_fragment_size(fragment_index));
-  const std::size_t begin_offset = fragment_index * fragment_size,
-                    end_offset = begin_offset + fragment.size();
-  auto part = find_part(begin_offset);
-  for (std::size_t offset = begin_offset; offset < end_offset; offset = (part++)->end_offset) {
+// Calls visit(ByteSpan) for the bytes of a data fragment, which begin in part. Returns the part in
+// which the next one begins.
+OutgoingBlock::PartIterator OutgoingBlock::visit_fragment(std::size_t fragment_index,
+                                                          PartIterator part,
+                                                          const auto& visit) const {
+  std::size_t offset = fragment_index * fragment_size;
+  const std::size_t end_offset = offset + fragment_size;
+  for (; part != parts_.end() && offset < end_offset; offset = (part++)->end_offset) {
     const ByteSpan remainder = part->bytes.last(part->end_offset - offset);
-    output =
-        std::copy_n(remainder.begin(), std::min(remainder.size(), end_offset - offset), output);
+    visit(remainder.first(std::min(remainder.size(), end_offset - offset)));
+    if (part->end_offset > end_offset) break;
   }
+  return part;
+}
+
+// Units are small and scattered, so the processor would not load those of the next fragment in
+// time.
+ByteSpan OutgoingBlock::copy_fragment(std::size_t fragment_index, std::uint8_t* output) {
+  const ByteSpan fragment(output, get_fragment_size(fragment_index));
+  const auto part = fragment_index == next_fragment_index_
+                        ? parts_.cbegin() + next_part_index_
+                        : find_part(fragment_index * fragment_size);
+  const auto next_part = visit_fragment(fragment_index, part, [&](ByteSpan bytes) {
+    output = std::copy_n(bytes.data(), bytes.size(), output);
+  });
+  next_fragment_index_ = fragment_index + 1;
+  next_part_index_ = next_part - parts_.cbegin();
+  visit_fragment(next_fragment_index_, next_part,
+                 [](ByteSpan bytes) { prefetch_bytes(bytes.data(), bytes.size()); });
   return fragment;
 }
 
@@ -171,8 +179,6 @@ MutableByteSpan OutgoingBlock::get_private_message(std::size_t fragment_index) {
              summed_fragment_count_ == fragment_count_ && position.row_index < row_count) {
     std::copy_n(parity_sums_[position.group_index * row_count + position.row_index].begin(), size,
                 output);
-    if (fragment_index + 1 == fragment_count_ + parity_sums_.size())
-      spare_parity_sums = std::exchange(parity_sums_, {});
   } else {
     compute_parity_fragment(fragment_index, output);
   }
@@ -212,8 +218,7 @@ void OutgoingBlock::add_payload(ByteSpan payload, std::uint8_t layer_index, Bloc
   parts_.push_back({.bytes = payload, .layer_index = layer_index});
 }
 
-std::vector<OutgoingBlock::Part>::const_iterator OutgoingBlock::find_part(
-    std::size_t offset) const {
+OutgoingBlock::PartIterator OutgoingBlock::find_part(std::size_t offset) const {
   return std::ranges::upper_bound(parts_, offset, {}, &Part::end_offset);
 }
 

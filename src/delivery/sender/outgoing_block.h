@@ -80,13 +80,17 @@ class OutgoingBlock {
     std::uint8_t layer_index = 0;
   };
 
+  using PartIterator = std::vector<Part>::const_iterator;
+
   void add_frame_parts(const FrameStore& store);
   void add_layer(const EncodedLayer& layer, BlockHeader& header);
   void add_payload(ByteSpan payload, std::uint8_t layer_index, BlockHeader& header);
-  std::vector<Part>::const_iterator find_part(std::size_t offset) const;
+  PartIterator find_part(std::size_t offset) const;
+  PartIterator visit_fragment(std::size_t fragment_index, PartIterator part,
+                              const auto& visit) const;
   std::size_t get_fragment_size(std::size_t fragment_index) const;
   // Returns the fragment's bytes in output.
-  ByteSpan copy_fragment(std::size_t fragment_index, std::uint8_t* output) const;
+  ByteSpan copy_fragment(std::size_t fragment_index, std::uint8_t* output);
   ByteSpan get_shared_fragment(std::size_t fragment_index);
   void compute_parity_fragment(std::size_t fragment_index, std::uint8_t* output);
   MutableByteSpan get_shared_message(std::size_t fragment_index);
@@ -94,6 +98,7 @@ class OutgoingBlock {
 
   std::uint32_t fragment_count_ = 0;
   std::vector<Part> parts_;
+  std::size_t next_fragment_index_ = 0, next_part_index_ = 0;  // After the last copy.
   Bytes serialized_header_;
 
   // Of a private block.

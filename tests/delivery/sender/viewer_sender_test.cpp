@@ -456,5 +456,20 @@ TEST_F(ViewerSenderTest, KeepsFifteenFramesASecondIfTheyFitTheAllowance) {
   EXPECT_LE(summary.downlink_mbps, limit_mbps);
 }
 
+// The session checks every payload. Those of blocks for one viewer come through padding, summed
+// parity, and repairs after the block was recycled.
+TEST(ViewerSender, AViewerWithAPoseGetsIntactPayloadsOnALossyLink) {
+  TestSession session;
+  session.head_pose = HeadPose{{0, 1, 2}};
+  session.downlink.loss_probability = 0.04;
+  session.downlink.delay = session.uplink.delay = 30ms;
+  session.run_for(3s);
+  const SessionSummary summary = session.run_for(4s);
+  EXPECT_GT(summary.frame_rate_hz, 29);
+  EXPECT_GT(summary.downlink_mbps, 8);
+  EXPECT_GT(session.sender->get_status().parity_size, 0u);
+  EXPECT_GT(session.sender->get_status().repair_packet_count, 0u);
+}
+
 }  // namespace
 }  // namespace voxcast
