@@ -31,6 +31,7 @@ Rigs, encoders and relays use `SCHED_RR`: priority 3 for event loops, 2 for fusi
 
 - A quarter of the process's cores, and at least six, were idle in the last 250 ms. Real time then only reorders work. A small or busy machine behaves as before.
 - The permission expires after 500 ms unless the event loop renews it.
+- The hypervisor stole under 2% of each such period in the last 3 s; see the last section.
 - No cgroup has a CPU quota, which real-time threads would escape.
 - Threads that they start do not inherit it.
 
@@ -47,5 +48,5 @@ A larger stage has a heap for each thread, which cannot be touched ahead. band's
 That is the next step. It needs another allocator in the one program, whose simulator and relays depend on glibc's. One shared glibc heap of 1 GiB had the same median times as separate heaps, but a longer tail, on a crowded host.
 
 ## Not known
-Whether real time helps or harms on a crowded host. Five runs in which the virtual CPUs waited for 1 to 5% of the time had 60 to 91% good seconds, and four of them failed P3 or P5, with no run of the old code beside them.
-Real-time threads wake more virtual CPUs than packed ones do, so they may wait for the host more often.
+Whether real time helps or harms on a crowded host. Five runs in which the virtual CPUs waited for 1 to 5% of the time had 60 to 91% good seconds, and all of them failed P3 or P5. They preceded the rule on stolen time, and no run of the old code was beside them.
+Real-time threads wake more virtual CPUs than packed ones do, so they may wait for the host more often. So the nodes return to the fair scheduler there, whose behavior is known.

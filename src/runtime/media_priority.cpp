@@ -16,6 +16,8 @@ namespace {
 // On a smaller or busier machine, real-time threads would only delay the others.
 constexpr double min_idle_fraction = 0.25, min_idle_core_count = 6;
 constexpr double hysteresis_factor = 0.6;
+constexpr double max_stolen_fraction = 0.02;
+constexpr Duration crowding_memory = 3s;
 constexpr Duration quota_check_interval = 5s;
 
 std::atomic<TimePoint> permission_expiry_time = TimePoint::min();
@@ -59,6 +61,11 @@ bool has_spare_cores(const ResourceUse& period, bool was_allowed) {
                                      min_idle_core_count * to_seconds(period.duration));
 }
 
+bool is_host_crowded(const ResourceUse& period) {
+  return to_seconds(period.machine_stolen_time) >
+         max_stolen_fraction * to_seconds(period.get_machine_time());
+}
+
 bool has_cpu_quota(const std::filesystem::path& root_directory) {
   std::ifstream file(root_directory / "proc/self/cgroup");
   // Each line is hierarchy:controllers:path, without controllers for version 2.
@@ -78,7 +85,9 @@ void RealTimeMonitor::update_permission(TimePoint now) {
   ResourceUse totals{.duration = now.time_since_epoch()};
   add_machine_times(totals);
   const std::optional<ResourceUse> previous_totals = std::exchange(totals_, totals);
-  is_allowed_ = previous_totals && has_spare_cores(totals - *previous_totals, is_allowed_);
+  const ResourceUse period = totals - previous_totals.value_or(totals);
+  if (is_host_crowded(period)) crowding_end_time_ = now + crowding_memory;
+  is_allowed_ = has_spare_cores(period, is_allowed_) && now >= crowding_end_time_;
   if (now >= quota_check_time_) {
     has_quota_ = has_cpu_quota();
     quota_check_time_ = now + quota_check_interval;

@@ -33,12 +33,17 @@ void allow_real_time_until(TimePoint expiry_time);
 // True if the machine had enough idle cores in period. The limits are lower if was_allowed.
 bool has_spare_cores(const ResourceUse& period, bool was_allowed);
 
+// True if the hypervisor withheld the CPUs in period. Real-time threads use more virtual CPUs than
+// the fair scheduler would, and each that wakes then waits for the host.
+bool is_host_crowded(const ResourceUse& period);
+
 // True if the cgroup of the process, or one above it, has a CPU quota. Real-time threads would not
 // be held to it. root_directory holds proc and sys.
 bool has_cpu_quota(const std::filesystem::path& root_directory = "/");
 
-// Allows real time while has_spare_cores() and not has_cpu_quota(). The permission expires unless
-// update_permission() renews it, so it also ends if the caller is starved.
+// Allows real time while has_spare_cores(), unless has_cpu_quota() or recently is_host_crowded().
+// The permission expires unless update_permission() renews it, so it also ends if the caller is
+// starved.
 class RealTimeMonitor {
  public:
   static constexpr Duration update_interval = 250ms;
@@ -48,6 +53,7 @@ class RealTimeMonitor {
  private:
   std::optional<ResourceUse> totals_;
   bool is_allowed_ = false;
+  TimePoint crowding_end_time_ = TimePoint::min();
   bool has_quota_ = false;
   TimePoint quota_check_time_ = TimePoint::min();
 };

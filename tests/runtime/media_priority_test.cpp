@@ -53,6 +53,11 @@ TEST(MediaPriorityTest, OnlyALargeMachineWithIdleCoresHasSpareCores) {
   EXPECT_FALSE(has_spare_cores({.duration = 1s}, true));  // /proc/stat is missing.
 }
 
+TEST(MediaPriorityTest, AHostIsCrowdedFromTwoPercentOfStolenTime) {
+  EXPECT_FALSE(is_host_crowded({.machine_stolen_time = 10ms, .machine_idle_time = 1s}));
+  EXPECT_TRUE(is_host_crowded({.machine_stolen_time = 30ms, .machine_idle_time = 1s}));
+}
+
 TEST(MediaPriorityTest, FindsAQuotaInAnyAncestorOfEitherCgroupVersion) {
   const TemporaryDirectory root;
   const auto write_text = [&](const std::string& name, const char* text) {
