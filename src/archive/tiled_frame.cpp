@@ -36,7 +36,7 @@ ByteSpan get_header_payload(const ArchivedFrame& frame) { return frame[0]->slice
 bool expects_tiles(const ArchivedFrame& layers) {
   if (layers[0]->full_layer_count != 1) return false;
   const Result<int> version = read_bitstream_version(get_header_payload(layers));
-  return !version || *version >= 3;
+  return version && *version >= 3;
 }
 
 // Returns the least count such that the tiles that lack at most that many layers cover the stage.

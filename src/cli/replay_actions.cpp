@@ -6,6 +6,7 @@
 
 #include "control/json_types.h"
 #include "control/membership_json.h"
+#include "node/provisioning.h"
 #include "replay/archive_verifier.h"
 #include "replay/frame_listing.h"
 #include "replay/gap_report.h"
@@ -197,6 +198,9 @@ Status run_replay_export(ArchiveReader& reader, const ReplayOptions& options) {
 Status run_replay_broadcast(ArchiveReader& reader, const ReplayOptions& options) {
   const Result<ReplayRange> range = select_one_range(reader, options);
   VOXCAST_RETURN_IF_ERROR(range);
+  // Checked before the rebroadcast adds its stage, which a missing certificate would leave behind.
+  VOXCAST_RETURN_IF_ERROR(load_node_credentials(reader.get_client().get_config(),
+                                                {Role::Rig, options.rebroadcast.rig_name}));
   // The rig logs before it starts, and standard output has only the result.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("rebroadcast"));
   RebroadcastOptions rebroadcast = options.rebroadcast;

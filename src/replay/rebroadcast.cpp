@@ -7,7 +7,6 @@
 #include "cluster/topology.h"
 #include "control/control_routes.h"
 #include "control/stage_record.h"
-#include "node/provisioning.h"
 #include "node/roles/rig_hosting.h"
 #include "operator/cluster_status.h"
 #include "operator/stage_control.h"
@@ -263,9 +262,6 @@ StageRecord make_target_stage(const Membership& membership, const Membership& co
 
 Status rebroadcast_show(OperatorClient& client, const ReplayRange& range,
                         const RebroadcastOptions& options) {
-  // Checked first, so that a missing certificate leaves no stage behind.
-  VOXCAST_RETURN_IF_ERROR(
-      load_node_credentials(client.get_config(), {Role::Rig, options.rig_name}));
   const Result<ReplayRange> played_range =
       options.includes_off_air ? range : trim_off_air_start(client, range);
   VOXCAST_RETURN_IF_ERROR(played_range);

@@ -1,6 +1,8 @@
 #include <deque>
 
 #include "archive/spool/spool.h"
+#include "codec/bitstream/frame_header.h"
+#include "codec/bitstream/unit_checksum.h"
 #include "encoder/capture_encoder.h"
 #include "encoder/encoder_node.h"
 #include "harness/scenario/quality/codec_cost_model.h"
@@ -199,7 +201,13 @@ class CatalogPipeline : public StagePipeline {
     for (EncodedSlice& slice : layer->slices) {
       slice.reference_slices &= available_slices;
       if (slice.reference_slices == 0) slice.delta_payload.clear();
-      if (!job.tile || layer_index > 0) std::ranges::fill(slice.key_payload, 0);
+      if (layer_index > 0) {
+        std::ranges::fill(slice.key_payload, 0);
+      } else if (!job.tile) {
+        // The archive reads the bitstream version, which tells whether a stream can have tiles.
+        std::ranges::fill(slice.key_payload, 0);
+        slice.key_payload.at(sizeof(codec::Checksum)) = codec::bitstream_version;
+      }
       std::ranges::fill(slice.delta_payload, 0);
     }
     encoder_.publish_layer(node_.machine.get_local_time(), stage_name_, std::move(layer));
