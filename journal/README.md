@@ -96,6 +96,7 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [cpu-starvation](cpu-starvation.md) | Relays without enough CPU |
 | [cluster-scale](cluster-scale.md) | The whole cluster on real processes |
 | [full-size-runs](full-size-runs.md) | The new target on many machines: questions, time tables and findings |
+| [reproduction-scripts](reproduction-scripts.md) | The old bugs' scripts after the redesigns |
 | [rate-control](rate-control.md) | Packet trains against a delay gradient; shared links; view-dependent detail |
 | [byte-budget](byte-budget.md) | One law and one budget in place of the special cases; hiding coarse frames |
 | [capacity-forecast](capacity-forecast.md) | Cellular links; frames after a scene cut; the cost of removing padding |

@@ -55,3 +55,20 @@ stage had 95 to 99% good seconds. A quiet relay no longer inherits its ancestors
 | Viewers 110 and 140 ms away have 30% and 16%, and 52% and 20% on a quiet host | Held frames pass 400 ms, and half of the frames have only the base layer | See [distant-viewers](distant-viewers.md) |
 | 28 relays 140 ms away had no confirmed time | Nine shared each machine, and they polled only each other | Peers at another address come first |
 | Seven of the arena's viewers were admitted and never displayed a frame | Not traced. 900 viewers on one machine, with the harness and the relays stalled, did not reproduce it | |
+
+## Question 4: commit a749b624
+
+One run of `voxcast simulate world.toml --scale full --threads 32`: 24 minutes, 8.3 core-hours and 52 GB.
+
+| 150,000 simulated viewers, 400 relays | |
+|---|---|
+| Good seconds: all; from 25 s | 98.5%; 99.3% |
+| P1, P2, P4, evictions; P3 | Hold; 748 ms |
+| P5 | **One viewer is never admitted. The lowest rate is 6 fps** |
+| First displayed, ms: mean, p99; limit | 257, 339; 171 |
+| Of that: sensors, encoder, backbone, relay, link, margin, decoding, refresh | 88, 10, 54, 6, 29, 46, 17, 7 |
+| From publication to half, 90% and all of the relays: the median frame; the slowest 1% | 47, 145, 205; 67, 173, 341 |
+| Why the last relay was last | A fault on its path, 58%; its distance, 42% |
+
+26 viewers have under 17 fps, and 148 wait over 6 s for admission. All that I looked at are far from the stage and join while a third of the relays are down.
+They reach a relay of another region first, where their frames are too old, and take 4 to 15 s to find their own.
