@@ -43,7 +43,8 @@ Error make_permission_error(Role role, const std::string& target) {
 }  // namespace
 
 ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& disk, NodeName name,
-                               std::uint64_t run_id, DocumentSigner signer, JobRunner& jobs)
+                               std::uint64_t run_id, DocumentSigner signer, JobRunner& jobs,
+                               JobRunner& rewind_jobs)
     : jobs_(jobs),
       manifest_(store),
       segment_store_(disk),
@@ -68,7 +69,7 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
       scrubber_(manifest_, segment_store_, replica_, timer_),
       catalog_(manifest_, monitor_, event_log_),
       idle_detector_(monitor_, event_log_, catalog_, spools_, timer_),
-      rewind_(catalog_, monitor_, event_log_, replica_, timer_),
+      rewind_(catalog_, monitor_, event_log_, replica_, rewind_jobs, timer_),
       report_feed_(run_id) {}
 
 void ArchiveService::set_membership(const Membership& membership) {

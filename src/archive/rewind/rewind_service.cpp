@@ -156,12 +156,14 @@ Task<Result<RewindService::SharedSegment>> RewindService::load_segment(PartKey k
   const Result<SharedContents> contents = co_await replica_.read_segment(*id);
   VOXCAST_CO_RETURN_IF_ERROR(contents);
   ++read_count_;
-  Result<Segment> segment = parse_segment(**contents);
-  VOXCAST_CO_RETURN_IF_ERROR(segment);
-  view->history.correct_off_air_times(*segment);
-  const auto packed = std::make_shared<const PackedSegment>(
-      pack_on_air_media(*std::move(segment), key.on_air_ranges));
-  segments_.insert_value(key, packed, sum_part_sizes(*packed));
+  auto pack = [contents = *contents, view, ranges = key.on_air_ranges]() -> Result<SharedSegment> {
+    Result<Segment> segment = parse_segment(*contents);
+    VOXCAST_RETURN_IF_ERROR(segment);
+    view->history.correct_off_air_times(*segment);
+    return std::make_shared<const PackedSegment>(pack_on_air_media(*std::move(segment), ranges));
+  };
+  const Result<SharedSegment> packed = co_await jobs_.run_job(std::move(pack));
+  if (packed) segments_.insert_value(key, *packed, sum_part_sizes(**packed));
   co_return packed;
 }
 

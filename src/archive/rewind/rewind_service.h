@@ -25,11 +25,12 @@ class RewindService {
   static constexpr std::size_t max_queued_read_count = 256;
 
   RewindService(ArchiveCatalog& catalog, ManifestMonitor& monitor, ShowEventLog& event_log,
-                SegmentReplica& replica, TaskTimer& timer)
+                SegmentReplica& replica, JobRunner& jobs, TaskTimer& timer)
       : catalog_(catalog),
         monitor_(monitor),
         event_log_(event_log),
         replica_(replica),
+        jobs_(jobs),
         timer_(timer) {}
 
   void set_membership(const Membership& membership);
@@ -71,6 +72,7 @@ class RewindService {
   ManifestMonitor& monitor_;
   ShowEventLog& event_log_;
   SegmentReplica& replica_;
+  JobRunner& jobs_;
   TaskTimer& timer_;
   std::map<StageName, Stage> stages_;
   LruCache<SegmentKey, std::uint64_t> segment_hashes_{1 << 16};

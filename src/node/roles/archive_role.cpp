@@ -59,7 +59,7 @@ nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk&
 Status run_archive_role(RoleHost& host) {
   configure_heap(/*is_shared=*/false);
   NodeProcess& process = host.get_process();
-  ThreadedJobRunner jobs(process.get_loop());
+  ThreadedJobRunner jobs(process.get_loop()), rewind_jobs(process.get_loop());
   Network& network = process.get_network();
   FileDisk disk(process.get_loop(), process.get_data_directory(), reserved_disk_size);
   RemoteStore store(network, process.get_config().get_advertised_addresses(Role::Control));
@@ -69,7 +69,8 @@ Status run_archive_role(RoleHost& host) {
                     .timebase = host.get_timebase_options(),
                     .seed = generate_run_seed(),
                     .signer = process.get_signer(),
-                    .jobs = &jobs});
+                    .jobs = &jobs,
+                    .rewind_jobs = &rewind_jobs});
   network.add_route(archive_routes::prefix, {Role::Archive, Role::Operator},
                     std::bind_front(&ArchiveNode::handle_request, &node));
   const auto viewings = serve_viewing_records(process);
