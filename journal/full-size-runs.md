@@ -11,6 +11,8 @@ Each question was written before its machines were started. `benchmarks/cluster/
 3. **Do tiles encode 3 to 5 million voxels on 40 machines of four cores, and who is last?** One machine has 32 cores for a job of about 60, and its loopback hides the 6 Gbit/s of rig images.
    It takes the 40 encoders, 8 rig hosts, and 11 machines for the relays, viewers and archive.
 4. **Does `world.toml` hold at `full`, with 150,000 simulated viewers and CPU charged?** It needs about 50 GB and six core-hours, so it takes one machine of 32 cores that runs nothing else.
+5. **Does `world.toml` hold with 50,000 real viewers, and `band.toml` at `full`? Does the arena recover now that a stage leaves a slow encoder?** The world needs 93 audience hosts, at 555 viewers each.
+   The other two then reuse 53 of them.
 
 ## Questions 1 and 2: commit 4f768196
 
@@ -55,6 +57,29 @@ stage had 95 to 99% good seconds. A quiet relay no longer inherits its ancestors
 | Viewers 110 and 140 ms away have 30% and 16%, and 52% and 20% on a quiet host | Held frames pass 400 ms, and half of the frames have only the base layer | See [distant-viewers](distant-viewers.md) |
 | 28 relays 140 ms away had no confirmed time | Nine shared each machine, and they polled only each other | Peers at another address come first |
 | Seven of the arena's viewers were admitted and never displayed a frame | Not traced. 900 viewers on one machine, with the harness and the relays stalled, did not reproduce it | |
+
+## Question 3
+
+40 encoders of 4 cores, with the scenario's faults; one run each. "3.2 million" is `ensemble.toml` with 9 performers. The tunnel took 0.3 to 0.5 cores of each encoder. **Every run is invalid,** as the last row says.
+
+| | 3.2 million, 823efef6 | 3.2 million, b8b73f4c | 5 million, b8b73f4c |
+|---|---|---|---|
+| Tiles at four or more moments | 13 to 19 | 13 to 17 | 16 to 27 |
+| Last image to last layer of half, 90% and all of a frame's tiles: p50, ms | 26, 101, 161 | 20, 40, 69 | 18, 38, 73 |
+| The same: p99 | 151, 274, 364 | 97, 181, 264 | 83, 233, 303 |
+| Good seconds | 35% | 83% | 83% |
+| View error of the front row, px | 4.4 | 1.95 | 2.6 |
+| Archived frames; with every tile and layer | **81%**; 16% | 96%; 25% | 96%; 19% |
+| Lowest rate, fps | **0.5** | 26 | **6** |
+| Most memory of an encoder that was sampled, MB | 1,075, in a run without faults | 742 | 967 |
+| Encoder threads: running; waiting for a CPU, in cores | 35; 34 | 28; 18 | |
+| Invalid, because | The recording lacks layers of 35% of the frames | One load generator's delay was 5.6 ms | The recording lacks 10% |
+
+P1 to P3 held in all. The limit is 28 cores of work spread over 160: 6 ms.
+
+**The last tiles of the first run were cold.** A profile of every encoder showed 2 to 3 cores in page faults for up to 0.8 s after each new assignment, since a cloud machine's first access to a page is slow. The planner
+took that for a slow encoder, and gave the box to another cold one, endlessly and without any fault. One machine had not shown it. In the later runs an encoder keeps its heap, and its first frames are not judged.
+There, 10 to 35% of each tile's frames still lacked layers while 20 encoders were idle.
 
 ## Question 4: commit a749b624
 
