@@ -92,6 +92,38 @@ TEST_F(RewindServiceTest, ServesOnlyTheLatestShowAlsoAfterItsEndOrDeletion) {
   EXPECT_FALSE(fetch_head(index, second.list_segment_ranges(index)));
 }
 
+TEST_F(RewindServiceTest, AHoldAfterTheEndStartsTheNextShow) {
+  record_for(5s);
+  for (const StageState state : {StageState::Hold, StageState::Ended}) {
+    set_state(state);
+    record_for(2s);
+    EXPECT_EQ(fetch_timeline().ranges.size(), 1);
+  }
+  for (const StageState state : {StageState::Hold, StageState::Ended}) {
+    set_state(state);
+    record_for(2s);
+    EXPECT_TRUE(fetch_timeline().ranges.empty());
+  }
+}
+
+TEST_F(RewindServiceTest, OmitsThePreviousShowFromASecondThatBothShare) {
+  record_for(5450ms);
+  set_state(StageState::Ended);
+  record_for(200ms);
+  const ClusterTime live_time = get_cluster_time();
+  set_state(StageState::Live);
+  record_for(4s);
+  const ShowTimeline timeline = fetch_timeline();
+  ASSERT_FALSE(timeline.ranges.empty());
+  const SegmentIndex index = get_segment_index(live_time);
+  EXPECT_EQ(get_segment_index(timeline.get_start_time()), index);
+  EXPECT_GE(timeline.get_start_time(), live_time);
+  const Result<SegmentHead> head = fetch_head(index, timeline.list_segment_ranges(index));
+  ASSERT_TRUE(head) << head.error().message;
+  EXPECT_GE(head->runs.at(0).frames.front().capture_time, live_time);
+  EXPECT_GE(head->audio_packets.front().capture_time, live_time);
+}
+
 TEST_F(RewindServiceTest, ReadsASegmentOnceForAllItsParts) {
   record_for(5s);
   const ShowTimeline timeline = fetch_timeline();

@@ -6,20 +6,34 @@
 #include "archive/tiled_frame.h"
 
 namespace voxcast {
+namespace {
 
 static_assert(get_segment_start(1) == get_interval_start(1));
 
+// Returns the start of show, whose first interval may also hold the end of the previous show.
+ClusterTime find_show_start_time(const StageTimeline& timeline, const Show& show) {
+  ClusterTime start_time = get_interval_start(show.first_interval_index);
+  for (const TimelinePeriod& period : timeline.periods) {
+    if ((period.state == StageState::Rehearsal || period.state == StageState::Ended) &&
+        get_interval_index(period.start_time) == show.first_interval_index &&
+        period.end_time <= get_interval_start(show.first_interval_index + 1))
+      start_time = period.end_time;
+  }
+  return start_time;
+}
+
+// Returns the recorded time of show without what is, or may be, off air.
 std::vector<TimeRange> list_playable_ranges(const StageHistory& history,
                                             const std::vector<IntervalRange>& recorded_ranges,
-                                            const IntervalRange& range) {
-  const auto make_span = [](const IntervalRange& intervals) {
-    return make_time_span(get_interval_start(intervals.first_interval_index),
-                          get_interval_start(intervals.last_interval_index + 1));
-  };
+                                            const Show& show) {
   const StageTimeline& timeline = history.get_timeline();
   TimeSet times;
-  for (const IntervalRange& recorded : recorded_ranges) times += make_span(recorded);
-  times &= make_span(range);
+  for (const IntervalRange& recorded : recorded_ranges) {
+    times += make_time_span(get_interval_start(recorded.first_interval_index),
+                            get_interval_start(recorded.last_interval_index + 1));
+  }
+  times &= make_time_span(find_show_start_time(timeline, show),
+                          get_interval_start(show.last_interval_index + 1));
   times -= timeline.off_air_time;
   times -= timeline.unconfirmed_time;
   for (const auto& [start_time, end_time] : timeline.legacy.open_off_air_periods)
@@ -30,9 +44,15 @@ std::vector<TimeRange> list_playable_ranges(const StageHistory& history,
   return ranges;
 }
 
+}  // namespace
+
 std::optional<IntervalIndex> find_latest_show_boundary(const StageTimeline& timeline) {
+  bool has_later_hold = false;
   for (auto period = timeline.periods.rbegin(); period != timeline.periods.rend(); ++period) {
-    if (period->state == StageState::Rehearsal) break;
+    if (period->state == StageState::Rehearsal ||
+        (period->state == StageState::Ended && has_later_hold))
+      break;
+    has_later_hold |= period->state == StageState::Hold;
     if (period->state != StageState::Live) continue;
     const auto next = timeline.boundary_indexes.upper_bound(get_interval_index(period->start_time));
     return next == timeline.boundary_indexes.begin() ? 0 : *std::prev(next);

@@ -8,13 +8,8 @@
 // Decides which recorded captures the audience may play, for relays and for static exports.
 namespace voxcast {
 
-// Returns the recorded time of range without what is, or may be, off air.
-std::vector<TimeRange> list_playable_ranges(const StageHistory& history,
-                                            const std::vector<IntervalRange>& recorded_ranges,
-                                            const IntervalRange& range);
-
 // Returns the first interval that can belong to the stage's latest show. Returns nothing if the
-// stage has not been live, or is rehearsing the next show.
+// stage has not been live, or its next show has not been live yet.
 std::optional<IntervalIndex> find_latest_show_boundary(const StageTimeline& timeline);
 
 // Returns the timeline of the stage's latest show. It is empty, and never that of an earlier show,
