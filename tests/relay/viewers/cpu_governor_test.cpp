@@ -161,10 +161,23 @@ TEST_F(CpuGovernorTest, RestoresDetailSoonAfterAnIsolatedOverload) {
   EXPECT_EQ(governor.get_rate_fraction(), 1);
 }
 
+TEST_F(CpuGovernorTest, RestoresDetailWithinASecondOfAShortOverloadOfTwiceItsCapacity) {
+  run_for(1s, 0.4);
+  while (governor.get_rate_fraction() == 1) run_for(1ms, 2);
+  EXPECT_NEAR(governor.get_rate_fraction(), 0.78, 0.01);
+  EXPECT_LT(governor.get_layer_limit(), layer_count);
+  run_for(1s, 0.4);
+  EXPECT_GE(min_layer_limit, layer_count - 3);
+  EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
+  EXPECT_EQ(governor.get_rate_fraction(), 1);
+}
+
 TEST_F(CpuGovernorTest, KeepsMostLayersAndForwardsAllInASmallOverload) {
   run_for(1s, 1.1);
   min_layer_limit = max_layer_count;
+  max_lag = {};
   run_for(10s, 1.1);
+  EXPECT_LE(max_lag, 2 * frame_interval);
   EXPECT_LT(min_layer_limit, layer_count);
   EXPECT_GE(min_layer_limit, layer_count - 2);
   EXPECT_LT(max_backlog, frame_interval);
@@ -176,10 +189,11 @@ TEST_F(CpuGovernorTest, DrainsTheBacklogOfALargeOverloadAndRecovers) {
   run_for(660ms, 3);
   EXPECT_LT(max_lag, 200ms);
   EXPECT_LT(max_backlog, 200ms);
-  max_backlog = {};
+  max_backlog = max_lag = {};
   run_for(frame_interval, 3);
   EXPECT_EQ(max_backlog, 0us);
   run_for(10s, 3);
+  EXPECT_LE(max_lag, 2 * frame_interval);
   EXPECT_LT(max_backlog, frame_interval);
   EXPECT_LT(governor.get_load(), RelayLoad::base_only_ratio - 1);
   EXPECT_EQ(governor.get_forwarded_layer_limit(), max_layer_count);
