@@ -197,3 +197,37 @@ slices of 9,000 voxels, and the governor's load tolerance and recovery time. The
 
 Suspicions that were not confirmed: `covered_runs` grows without a bound; over 512 commands in one show may lose its boundary; a replacement machine's load discards the holds
 inside checkpoints; a partition with an encoder on each side resells the slots of closed sessions.
+
+## Tiles, rewind, the API and one measure of overload (since `7e0a01a5`)
+
+A reviewer (a model) that wrote none of it read every hunk that removes or changes a line of an existing test, up to `3cbcaa40`. No scenario file, seed, fixture or baseline changed,
+and no test became an expected failure. BACKUP-1 and CPU-2 are required again.
+
+| Change | Verdict |
+|---|---|
+| The governor's two bounds on lag became bounds on the backlog | **Restored** beside them; both pass |
+| `RestoresDetailSoonAfterAnIsolatedOverload` has a load of 1 instead of 2 | **Weaker, and the old case fails:** three layers are shed, and all are back after 26 frames instead of 4. That is the cost of returning layers one by one. The old load is back as `RestoresDetailWithinASecond…`, with a bound of 1 s |
+| Two tests of shedding after hellos were deleted with that rule | **Weaker in time:** a failover shed all detail in the first saturated sample, and its successor allows 400 ms. The stall and the idle thread keep a case each; `test_relay_cpu.py` now requires the recovery |
+| `ViewersThatFailOver…` is split in two | As strict: the same total of slots, and none is sold while the moved viewers' relay is down. It no longer says which relay sells them |
+| `ArchiveDegraded` follows `lacks_copies` instead of `is_caught_up` | A deliberate change, with a test of each. A node that never catches up and finds no missing copy raises no such alarm |
+| `EachSliceHasExactlyOneRung` lost its case with a filter | Accepted: only tests used `SliceFilter` |
+| The wire format's examples have the new fields | As strict |
+| The dashboard's routes; 401 for 403; disabled buttons for a read-only token | As strict: a direct request still checks the server's refusal |
+| Audio from every fake relay; `SessionSummary`; the payload check of `TestSession`, which tile tests replace with a decoder | No existing assertion changed |
+
+Nine `*Rebroadcast*` tests and `AcceptsIdenticalReplay` failed on main. Both causes were fixed in the product, and the tests are unchanged.
+
+### Checks on local clusters
+
+| Subject | Result |
+|---|---|
+| A hold, live, rewound and in `.vxc` and static exports, with cues sent in it and delayed into it | No frame or cue of the hold; `--include-off-air` has them |
+| Three holds on a stage with four tiles | No frame of a hold, live or rewound. Both exports omit them and decode |
+| Expired, expiring, early, revoked and other stages' tickets, and a second seat, after the show; `rewind = false`; a rehearsal | Each is refused with its cause |
+| A live show deleted while a relay caches it; a hold while every archive node is paused | No deleted second and no frame or cue of the hold |
+| `render` of a show with holds | 7.6 s of pictures and sound, as long as the on-air sound of `export` |
+| About 50 bad API requests, scopes, and a formula as a ticket id in CSV | Clear refusals; text stays text |
+| **Leak, fixed:** `hold` after `ended` | Relays kept serving the previous show, although the next had begun |
+| **Leak, fixed:** `ended` and `live` within one second | The new show's rewind began with up to a second of the previous one. An export of the new show still has that second, since the archive assigns whole seconds to shows |
+
+Every option and identifier that the docs of 0.2.0 name, and that the sources had at `7e0a01a5`, is still in them. Those docs name no `/api` route.
