@@ -313,7 +313,8 @@ void EncoderNode::start_stage(TimePoint now, const StageRecord& record) {
 
 void EncoderNode::apply_tile_plan(TimePoint now, const TilePlan& plan) {
   RunningStage& stage = running_stages_.at(plan.stage);
-  stage.has_reduced_tiles = std::ranges::any_of(plan.tiles, &TileAssignment::min_effort_level);
+  stage.has_reduced_tiles = std::ranges::any_of(
+      plan.tiles, [](const TileAssignment& tile) { return tile.min_effort_level > 1; });
   EffortController& effort_controller = stage.effort_controller;
   if (plan.has_published_tiles() && !effort_controller.is_restricted())
     effort_controller.restrict_to_base_layer();

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <cstring>
@@ -27,7 +28,8 @@ void configure_heap(bool is_shared) {
 }
 
 void prefault_heap(std::size_t size) {
-  std::vector<void*> blocks(size / block_size);
+  const std::size_t memory_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  std::vector<void*> blocks(std::min(size, memory_size / 4) / block_size);
   for (void*& block : blocks) {
     block = std::malloc(block_size);  // Aligned blocks would have gaps between them.
     if (block == nullptr) break;

@@ -13,8 +13,9 @@ namespace voxcast {
 void configure_heap(bool is_shared);
 
 // Enough for three performers at 4 mm, and for a tile at 2 mm with a backlog.
-inline constexpr std::size_t stage_heap_size = 112 << 20, tile_heap_size = 384 << 20;
-// Touches size bytes. In a virtual machine, each 200 MiB can take a second.
+inline constexpr std::size_t stage_heap_size = 112 << 20, tile_heap_size = 704 << 20;
+// Touches size bytes, or a quarter of the machine's memory. In a virtual machine, each 200 MiB can
+// take a second.
 void prefault_heap(std::size_t size = stage_heap_size);
 
 }  // namespace voxcast

@@ -9,14 +9,15 @@
 namespace voxcast {
 namespace {
 
-// The time from a tile's last image to its last layer that the planner aims for.
-constexpr double max_target_duration_s = 0.025, max_target_frame_fraction = 0.75;
+// The time from a tile's last image to its last layer that the planner aims for. A machine then has
+// the slack to catch up after a stall.
+constexpr double max_target_duration_s = 0.02, max_target_frame_fraction = 0.6;
 
 constexpr double voxels_per_cell_face = 0.75;  // Of an occupied cell, over its edge squared.
 constexpr double min_tile_voxel_count = 100'000;
 constexpr double overhead_voxel_count = 30'000;
 // What an encoder finishes in the target duration, until one has been measured.
-constexpr double default_tile_voxel_count = 220'000;
+constexpr double default_tile_voxel_count = 180'000;
 // The largest tile's load, with its margin, over the mean load without.
 constexpr double usual_imbalance = 1.15;
 // Costs within this ratio of the median are noise.
@@ -25,7 +26,7 @@ constexpr double cost_tolerance = 1.15;
 constexpr double min_share_of_mean = 0.3;
 // A tile lowers its effort if it would take this many frame intervals, and raises
 // it if it would then take at most that many.
-constexpr double max_frame_load = 1.1, max_raised_frame_load = 0.9;
+constexpr double max_frame_load = 1, max_raised_frame_load = 0.85;
 constexpr Duration raise_delay = 1s;
 // A cheaper frame overstates the full effort's cost, so that limit grows to this within the delay.
 constexpr double max_probed_frame_load = 1.4, probe_delay_s = 30;
@@ -162,11 +163,10 @@ int LoadModel::choose_effort_level(TimePoint now, double load, int previous_leve
       std::lerp(max_raised_frame_load, max_probed_frame_load,
                 std::min(to_seconds(now - history.change_time) / probe_delay_s, 1.0));
   int level = 0;
-  // Level 1 saves less than the error of a prediction.
   while (level < max_common_effort_level &&
          load * get_relative_cost(level, cell_level_) >
              (level < previous_level ? max_raised_load : max_frame_load))
-    level = std::max(level + 1, 2);
+    ++level;
   if (level >= previous_level) history.next_raise_time = now + raise_delay;
   if (now < history.next_raise_time) level = std::max(level, previous_level);
   if (level != previous_level) history.change_time = now;

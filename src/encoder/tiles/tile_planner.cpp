@@ -19,11 +19,11 @@ constexpr std::size_t max_listed_count = 48;
 // The first tiles wait this long for the slower encoders to connect, or they would be overloaded.
 constexpr Duration max_start_delay = 700ms;
 // One encoder copes with this multiple of the target duration, since it overlaps frames.
-constexpr double max_untiled_encoder_count = 1.7;
+constexpr double max_untiled_encoder_count = 2.1;
 
 // A spare takes the tile of an encoder that has this multiple of the median cost. If a tile that
 // cannot be divided takes that multiple of the target, so does any spare that may be faster.
-constexpr double slow_cost_ratio = 1.8, slow_tile_lateness = 1.3;
+constexpr double slow_cost_ratio = 1.8, slow_tile_lateness = 1.6, min_speedup = 1.3;
 // It must have been so for this long, since the spare starts cold.
 constexpr Duration swap_delay = 700ms;
 
@@ -32,7 +32,7 @@ constexpr double encoder_price = 0.25;
 // Moving a cut costs delta forms, so it must lower the score to this fraction: soon after another
 // move, later, and to give encoders back.
 constexpr double max_repeated_score_ratio = 0.75, max_moved_score_ratio = 0.9,
-                 max_shrunk_score_ratio = 0.96;
+                 max_shrunk_score_ratio = 0.975;
 constexpr Duration min_move_interval = 400ms;
 // Encoders are given back after this long, or sooner if half of them would do.
 constexpr Duration shrink_delay = 2s, halving_delay = 500ms;
@@ -143,7 +143,7 @@ bool TilePlanner::replace_slow_encoder(TimePoint now, const LoadModel::Demand& d
   if (now < even_speed_time_ + swap_delay) return false;
   const auto spare = std::ranges::find_if(spares, [&](const TileAssignment* tile) {
     return !model_.is_measured(tile->encoder) ||
-           slow_tile_lateness * model_.get_cell_cost(tile->encoder) < cost;
+           min_speedup * model_.get_cell_cost(tile->encoder) < cost;
   });
   if (spare == spares.end()) return false;
   std::swap((*spare)->box, slowest.box);

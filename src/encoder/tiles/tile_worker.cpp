@@ -26,7 +26,7 @@ constexpr int wait_divisor = 4;
 // In frame intervals: the age of the oldest unfinished frame above which the next one has the
 // effort of reduced_level, which omits the finest voxels.
 constexpr double max_pending_frame_count = 1.5;
-constexpr int reduced_level = 2;
+constexpr int reduced_level = 2, last_fused_level = max_common_effort_level - 1;
 // With this fraction of the cells that overloaded it, the encoder returns to its full effort.
 constexpr double relieved_cell_fraction = 0.75;
 
@@ -79,7 +79,10 @@ void TileWorker::apply_plan(TimePoint now, const TilePlan& plan) {
         coordinate = coordinate >> cell_level_ << cell_level_;
     }
   }
-  if (assignment != nullptr) effort_controller_.set_min_level(assignment->min_effort_level);
+  if (assignment != nullptr) planned_level_ = assignment->min_effort_level;
+  // The controller only ends fusion. Its backoffs would let a few stalls cost seconds of top
+  // layers.
+  effort_controller_.set_min_level(std::max(planned_level_, last_fused_level));
   // The plan that ends a failed trial is no trial itself.
   const bool is_on_trial = plan.is_trial || (is_on_trial_ && !plan.has_boxes());
   if (std::exchange(is_on_trial_, is_on_trial) && !is_on_trial) publishing_start_time_ = now;
@@ -120,23 +123,23 @@ void TileWorker::submit_frame(TimePoint now, CapturedFrame frame) {
   FrameParameters parameters =
       effort_controller_.start_frame(now, frame, max_layer_count, rigs_.get_socket_delay());
   parameters.tile = tile;
-  // A queue would delay the whole frame for every viewer, so the frames behind it are cheaper.
-  int level = effort_controller_.get_level();
-  if (level < reduced_level &&
-      to_seconds(effort_controller_.get_pipeline_delay(now)) * stage_.frame_rate_hz >
-          max_pending_frame_count) {
-    level = reduced_level;
-    parameters.layer_limit =
-        std::min(parameters.layer_limit, max_coarse_layer_count - (cell_level_ > 4 ? 0 : 2));
+  int level = parameters.layer_limit == 1 ? no_detail_level : effort_controller_.get_level();
+  if (level == last_fused_level) {
+    // A queue would delay the whole frame for every viewer, so the frames behind it are cheaper.
+    const bool is_late =
+        to_seconds(effort_controller_.get_pipeline_delay(now)) * stage_.frame_rate_hz >
+        max_pending_frame_count;
+    level = std::clamp(planned_level_, is_late ? reduced_level : 0, last_fused_level);
+    if (level < reduced_level) parameters.layer_limit = max_layer_count;
+    if (level == reduced_level)
+      parameters.layer_limit = max_coarse_layer_count - (cell_level_ > 4 ? 0 : 2);
+    // Coarse fusion saves enough to afford the delta forms.
+    parameters.key_only = level != 0 && (level != reduced_level || cell_level_ == 4);
   }
-  // Coarse fusion saves enough to afford the delta forms.
-  if (level == reduced_level && cell_level_ > 4) parameters.key_only = false;
   std::erase_if(started_frames_, [&](const auto& entry) {
     return now - entry.second.start_time > 2 * max_frame_age;
   });
-  // Behind a backlog, a frame has only its base layer at any level.
-  started_frames_[frame.capture_time] = {now,
-                                         parameters.layer_limit == 1 ? no_detail_level : level};
+  started_frames_[frame.capture_time] = {now, level};
   // Several encoders that correct the rigs from different parts of the stage would compete.
   for (ImageCalibration& calibration : frame.calibrations)
     calibration.is_comparable &= is_calibrating_;

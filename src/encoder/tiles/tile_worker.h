@@ -71,6 +71,7 @@ class TileWorker {
   std::unique_ptr<StagePipeline> pipeline_;
   RigSubscriber rigs_;
   EffortController effort_controller_;
+  int planned_level_ = 0;
   std::deque<PlannedTile> planned_tiles_;  // Oldest first.
   bool is_calibrating_ = false, is_on_trial_ = false;
   std::map<ClusterTime, StartedFrame> started_frames_;

@@ -150,6 +150,19 @@ TEST_F(TileCoordinatorTest, ASlowEncoderLosesWork) {
   EXPECT_EQ(count_incomplete_frames(2s), 0);
 }
 
+TEST_F(TileCoordinatorTest, RepeatedShortStallsCostOnlyTheirOwnFrames) {
+  start_show(7, 4);
+  network.run_for(3s);
+  const NodeName encoder = get_tile_encoder();
+  for (int round = 0; round < 5; ++round) {
+    slowdowns[encoder] = 3.5;
+    network.run_for(100ms);
+    slowdowns[encoder] = 1;
+    network.run_for(200ms);
+    EXPECT_EQ(count_incomplete_frames(700ms), 0) << round;
+  }
+}
+
 TEST_F(TileCoordinatorTest, ADrainingEncoderHandsOverWithoutAGap) {
   start_show(10, 4);
   network.run_for(3s);
