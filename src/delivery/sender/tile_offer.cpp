@@ -36,6 +36,7 @@ bool is_box_covered(const Tile& box, std::span<const Tile> boxes) {
 }
 
 void TileOffer::update_tiles(const FrameStore& store) {
+  ++version_;
   for (TileId tile_id = 1; tile_id < max_tile_count; ++tile_id) {
     if (const FrameStore* tile_store = store.find_tile_store(tile_id))
       read_tile_store(*tile_store, tile_id);

@@ -36,6 +36,8 @@ class TileOffer {
   // stays for a while, so that its share of a viewer's budget is still free when its region
   // returns.
   std::span<const Entry* const> get_active_tiles() const { return active_tiles_; }
+  // Changes with every update.
+  std::uint64_t get_version() const { return version_; }
   bool covers_stage() const { return !uncovered_time_; }
   // True if the plan seems to have just changed, so that a frame may have an unknown tile.
   bool expects_new_tile() const { return expects_new_tile_; }
@@ -48,6 +50,7 @@ class TileOffer {
   std::vector<const Entry*> active_tiles_;
   std::optional<ClusterTime> uncovered_time_;  // Since when the active tiles leave a gap.
   bool expects_new_tile_ = false;
+  std::uint64_t version_ = 0;
 };
 
 }  // namespace voxcast

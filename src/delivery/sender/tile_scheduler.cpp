@@ -49,10 +49,10 @@ std::optional<ScheduledTiles> TileScheduler::poll_block(TimePoint now, const Fra
   find_ready_tiles(store, limits, false, selector, frame);
   AwaitedTiles awaited = find_awaited_tiles(offer, selector, frame);
   // If most tiles are missing, the whole frame is late, and the viewer would wait for it anyway.
-  const bool is_late = now >= (awaited.count > std::ssize(boxes_) ? limits.expiry_deadline
-                                                                  : limits.playout_deadline);
+  const TimePoint deadline =
+      awaited.count > std::ssize(boxes_) ? limits.expiry_deadline : limits.playout_deadline;
   const bool is_last =
-      awaited.count == 0 || is_late || frame.block_count + 1 == max_tile_block_count;
+      awaited.count == 0 || now >= deadline || frame.block_count + 1 == max_tile_block_count;
   if (is_last && awaited.count > 0) {
     missed_tiles_.push_back({frame.index, awaited.tiles});
     find_ready_tiles(store, limits, true, selector, frame);
@@ -60,6 +60,8 @@ std::optional<ScheduledTiles> TileScheduler::poll_block(TimePoint now, const Fra
   }
   if (!ready_tiles_.empty())
     frame.block_time = std::min(frame.block_time, now + limits.batch_duration);
+  frame.offer_version = offer.get_version();
+  frame.poll_time = std::min(deadline, frame.block_time);
   if (!is_last && now < frame.block_time) return std::nullopt;
 
   // A block's tail is lost first.

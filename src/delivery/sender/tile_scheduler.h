@@ -41,6 +41,11 @@ class TileScheduler {
 
   std::size_t count_open_frames() const { return frames_.size(); }
   std::uint64_t get_frame_index(std::size_t position) const { return frames_[position].index; }
+  // False if no layer has arrived and no timeout has passed since the frame's last poll.
+  bool needs_poll(TimePoint now, const TileOffer& offer, std::size_t position) const {
+    return offer.get_version() != frames_[position].offer_version ||
+           now >= frames_[position].poll_time;
+  }
   // Returns the next block of that open frame, if one is due. The last one closes the frame.
   std::optional<ScheduledTiles> poll_block(TimePoint now, const FrameStore& store,
                                            std::size_t position, const TileLimits& limits,
@@ -60,6 +65,8 @@ class TileScheduler {
     std::uint8_t block_count = 0;
     std::uint8_t layer_count = 1;       // The most that a sent tile has.
     TimePoint block_time = no_timeout;  // When the tiles that are ready are sent at the latest.
+    std::uint64_t offer_version = 0;    // At the last poll.
+    TimePoint poll_time = TimePoint::min();
     double size_limit = 0, size = 0;
     bool is_cut = false;
   };

@@ -457,6 +457,10 @@ TimePoint ViewerSender::queue_tiles(TimePoint now) {
       tile_scheduler_->close_frame(position);
       continue;
     }
+    if (!tile_scheduler_->needs_poll(now, store_->get_tile_offer(), position)) {
+      ++position;
+      continue;
+    }
     const TileLimits limits = get_tile_limits(now, frames[frame_index]);
     const std::optional<ScheduledTiles> tiles =
         tile_scheduler_->poll_block(now, *store_, position, limits, *slice_selector_);
@@ -469,7 +473,9 @@ TimePoint ViewerSender::queue_tiles(TimePoint now) {
     cut_frame_count_ += tiles->is_cut;
     queue_block(tiles->content);
   }
-  return tile_scheduler_->count_open_frames() > 0 ? now + tile_poll_interval : no_timeout;
+  if (tile_scheduler_->count_open_frames() == 0) return no_timeout;
+  // All senders of a thread poll in the same wakeup.
+  return now + tile_poll_interval - now.time_since_epoch() % tile_poll_interval;
 }
 
 TileLimits ViewerSender::get_tile_limits(TimePoint now, const StoredFrame& frame) const {
