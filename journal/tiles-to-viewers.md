@@ -51,6 +51,9 @@ The last change needed a limit. A cellular link's bursts look like jitter too. T
 | **At most 20 ms, and less below a service rate of 12 Mbit/s (chosen)** | 85.0; 30.8 | 99.5; 19 |
 
 The rest was at the source. A tile's encoder just over its capacity fell 4 ms further behind with each frame, up to 145 ms, before it shed. With an effort for each tile, the whole scenario had 93.8%, and with the changes above 99.6%, at 22 switches a minute.
+Seeds 1 and 2 at `a144dcb5`, where a dead tile no longer lengthens the playout delay, had 98.4% and 99.9%, at 28 and 43 switches. So the target of 15 switches is missed.
+
+On real processes, a copy with two performers and seven encoders of one core had 89.5% on a busy machine, with every required criterion met. Its tiles mostly had 9 of 11 layers, the front row a median deficit of over 2 dB, and 4 to 6% of the frames closed at the playout deadline.
 
 ## Scoring
 One frame in two seconds is measured at every level, as for one stream. A displayed frame's patches take the level of the tile whose box holds them. Tiles of one frame may differ in their ladder or density, so
@@ -65,18 +68,25 @@ A simulated tile is a subset of its sample's slices. Its score thus omits the se
 ## Pictures
 `watch` showed one dancer with 2 mm voxels in six tiles of live encoders, on 380,000 points. Drawn at 2 mm a pixel from three sides against a bright background, the cuts could not be found. The page played two tiles with its workers.
 
-## Relay CPU for viewers with a pose
-A profile of one relay with 50 viewers of the band's cohorts, in % of its CPU time. Encryption did not change, and shows that the two profiles are comparable.
+## Relay CPU
+Real processes on a busy machine: one relay and 60 viewers of the band's cohorts, with poses. Cells are samples of a 6 s profile. Each change has its own pair of runs, with `7e0a01a5` first.
 
-| | Copies | Parity | Encryption | Kernel |
-|---|---|---|---|---|
-| Blocks in a cache of the thread, with one shared buffer | 13.2 | 4.7 | 6.9 | 35 |
-| **A block belongs to its viewer, and sums its parity as its fragments leave** | 8.5 | 2.3 | 7.0 | 39 |
+| | Mbit/s a viewer | All | Copies | Parity | `malloc` and `free` |
+|---|---|---|---|---|---|
+| `7e0a01a5`: blocks in a cache of the thread, with one shared buffer | 17.7 | 19,952 | 2,790 | 1,079 | 865 |
+| A block belongs to its viewer, and sums its parity as its fragments leave | 18.5 | 20,485 | 2,177 | 707 | 1,360 |
+| `7e0a01a5` again | 17.6 | 18,937 | 2,590 | 1,054 | |
+| **That block recycled once it is sent; units prefetched; the last fragment padded before parity** | 18.4 | 16,428 | 1,051 | 743 | |
 
-Other viewers' bursts had overwritten the shared buffer, so over a third of the bytes were copied again for the parity. The kernel's part is mostly for each send, and a frame takes about four. Padding the last fragment
-would save one where parity follows, for 1% of the bytes; it was not tried.
+Other viewers' bursts had overwritten the shared buffer, so over a third of the bytes were copied again for the parity. The first change removed that and gained nothing in all: three alternating pairs had 0.28 to 0.30 cores on both
+sides. Its blocks lived for 400 ms, so each was cold memory from `malloc`. The three parts of the second change were measured only together, and only once: encryption also fell by 13% in that run, so some of its 13% is probably noise.
+The ratio to the baseline in `band.toml` needs a quiet machine, and is not measured here. The kernel has about 40%, most of it for each send.
+
+**Tiles cost more for each viewer,** since their blocks are never shared or merged with the base layer. With 150 viewers of a solo act without poses, one stream took 21,000 samples at 8.2 Mbit/s. Overloaded tile encoders, whose frames
+stay open for long, took 18,500 at 1.9 Mbit/s. With all senders polling in one wakeup, and only after a change, that was 15,800 at 3.7 Mbit/s. Equal rates were not compared.
 
 ## Not done
 - **Decoding slices as they arrive.** The planner divides the decode time and the points among all tiles, and knows them only with the last block. A job that starts earlier also needs a decoder that accepts further units, in three drivers.
+- **Shared blocks for tiles.** A large audience without poses would need them once a solo act moves to a tile.
 - **Layers by tile upstream.** A relay takes the same number of layers of every tile.
 - **Tiles behind a lost packet.** A block yields its tiles in order, so a loss that is never repaired also costs the less important tiles behind it.
