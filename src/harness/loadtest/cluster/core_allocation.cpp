@@ -42,37 +42,20 @@ Status set_affinity(pid_t thread_id, const CoreList& cores) {
 CoreAllocation allocate_cores(const Plan& plan, const CoreList& available_cores) {
   const int available_count = static_cast<int>(available_cores.size());
   CoreAllocation allocation{std::vector<CoreList>(plan.nodes.size()), available_cores};
-  const auto get_core_count = [&](const NodePlan& node) {
-    return find_core_count(plan.scale, node.role).value_or(0);
-  };
-  int requested_count = 0, max_node_count = 0;
-  for (const NodePlan& node : plan.nodes) {
-    requested_count += get_core_count(node);
-    max_node_count = std::max(max_node_count, get_core_count(node));
-  }
-  // The harness's real-time threads would preempt a node that cannot move to an idle core.
-  const int audience_count = plan.scale.viewer_count / viewers_per_harness_core;
-  const int half_count = (available_count + 1) / 2;
-  const int min_shared_count = std::clamp(audience_count, (available_count + 2) / 3, half_count);
-  const bool has_room = available_count - requested_count >= min_shared_count;
-  // With a large audience, they would preempt every node so often that sharing a core is better.
-  const bool is_divided = !has_room && audience_count >= half_count &&
-                          2 * max_node_count <= available_count - half_count;
-  const int pool_size = is_divided ? available_count - half_count : available_count;
-  const auto pool_end = available_cores.begin() + pool_size;
-  if (has_room || is_divided) {
-    allocation.shared_cores.assign(has_room ? available_cores.begin() + requested_count : pool_end,
-                                   available_cores.end());
-  }
   int used_count = 0;
   for (const int node_index : order_nodes(plan)) {
+    const int count = find_core_count(plan.scale, plan.nodes[node_index].role).value_or(0);
     CoreList& cores = allocation.node_cores[node_index];
-    while (std::ssize(cores) < std::min(get_core_count(plan.nodes[node_index]), pool_size))
-      cores.push_back(available_cores[used_count++ % pool_size]);
+    while (std::ssize(cores) < std::min(count, available_count))
+      cores.push_back(available_cores[used_count++ % available_count]);
   }
+  // The harness's real-time threads would preempt a node that cannot move to an idle core.
+  const int min_shared_count = std::clamp(plan.scale.viewer_count / viewers_per_harness_core,
+                                          (available_count + 2) / 3, (available_count + 1) / 2);
+  if (available_count - used_count >= min_shared_count)
+    allocation.shared_cores.assign(available_cores.begin() + used_count, available_cores.end());
   for (CoreList& cores : allocation.node_cores) {
-    if (!cores.empty()) continue;
-    cores = is_divided ? CoreList(available_cores.begin(), pool_end) : allocation.shared_cores;
+    if (cores.empty()) cores = allocation.shared_cores;
   }
   return allocation;
 }

@@ -10,12 +10,11 @@ using CoreList = std::vector<int>;  // Numbers of logical CPUs.
 
 struct CoreAllocation {
   std::vector<CoreList> node_cores;  // By node index.
-  CoreList shared_cores;             // Of the harness.
+  CoreList shared_cores;             // Of the harness, and of the nodes without a core count.
 };
 
 // Gives each node with a core count that many of available_cores. Two such nodes share a core only
-// if there are too few, and other processes use their cores only if too few others remain. The
-// harness of a large audience then takes half of the cores, and leaves the rest to the nodes.
+// if there are too few, and other processes use their cores only if too few others remain.
 CoreAllocation allocate_cores(const Plan& plan, const CoreList& available_cores);
 
 CoreList get_thread_affinity();

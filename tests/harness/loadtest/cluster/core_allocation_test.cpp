@@ -37,16 +37,6 @@ TEST(CoreAllocation, KeepsThePrimaryAndTheStandbyApartOnASmallMachine) {
   EXPECT_EQ(allocation.shared_cores, make_cores(4));
 }
 
-TEST(CoreAllocation, DividesAMachineThatIsTooSmallBetweenALargeAudienceAndTheNodes) {
-  const Plan plan = make_plan_from_text(
-      "scale.test = {relay_count = 5, relay_core_count = 1, viewer_count = 400}");
-  const CoreAllocation allocation = allocate_cores(plan, make_cores(8));
-  EXPECT_THAT(allocation.node_cores[*plan.find_node_index("relay-4")], ElementsAre(13));
-  EXPECT_THAT(allocation.node_cores[*plan.find_node_index("relay-5")], ElementsAre(10));
-  EXPECT_EQ(allocation.node_cores[*plan.find_node_index("encoder-1")], make_cores(4));
-  EXPECT_THAT(allocation.shared_cores, ElementsAre(14, 15, 16, 17));
-}
-
 TEST(CoreAllocation, LimitsANodeToTheAvailableCores) {
   const Plan plan = make_plan_from_text("scale.test.relay_core_count = 8");
   EXPECT_EQ(allocate_cores(plan, make_cores(3)).node_cores[*plan.find_node_index("relay-2")],
