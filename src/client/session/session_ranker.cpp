@@ -30,6 +30,8 @@ constexpr Duration slow_relay_cost = 25ms;
 // arrival of its base layer, a frame needs this long for the relay's queue, the link and decoding.
 // The primary needs half of it, which keeps a viewer from alternating.
 constexpr Duration min_detour_slack = 80ms;
+// With less, another region would gain little.
+constexpr Duration min_distant_round_trip_time = 80ms;
 // Exceeds the error of a region's round trip.
 constexpr Duration min_detour = 20ms;
 // Exceeds the penalty of any load at which a relay still sends half of the frames.
@@ -281,18 +283,25 @@ bool SessionRanker::reports_timely_media(const RelaySession& session) const {
          compute_slack(session, status.frame_age) >= 0us;
 }
 
+Duration SessionRanker::compute_usual_slack(const RelaySession& session) const {
+  const SessionStatus& status = session.get_status();
+  return compute_slack(session, status.delivery_age > 0us ? status.delivery_age : status.frame_age);
+}
+
+bool SessionRanker::needs_nearer_relay() const {
+  const RelaySession* primary = pool_.get_primary();
+  return primary && primary->has_status() &&
+         get_path_round_trip_time(*primary) >= min_distant_round_trip_time &&
+         compute_usual_slack(*primary) < min_detour_slack;
+}
+
 bool SessionRanker::is_late_detour(const RelaySession& session) const {
   if (!session.has_status()) return false;
-  const auto get_slack = [this](const RelaySession& source) {
-    const SessionStatus& status = source.get_status();
-    return compute_slack(source,
-                         status.delivery_age > 0us ? status.delivery_age : status.frame_age);
-  };
-  const Duration slack = get_slack(session);
+  const Duration slack = compute_usual_slack(session);
   const bool is_primary = session.get_state() == SessionState::Primary;
   if (slack >= min_detour_slack / (is_primary ? 2 : 1)) return false;
   return pool_.count_sessions([&](const RelaySession& other) {
-    return other.has_status() && get_slack(other) > slack + min_detour &&
+    return other.has_status() && compute_usual_slack(other) > slack + min_detour &&
            get_path_round_trip_time(other) + min_detour < get_path_round_trip_time(session);
   }) > 0;
 }

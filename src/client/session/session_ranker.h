@@ -39,6 +39,8 @@ class SessionRanker {
   TransportKind get_preferred_transport(TimePoint now) const;
   // Returns when the next stall starts unless a frame arrives.
   TimePoint get_next_timeout() const;
+  // True if the primary is distant, and its frames would often be too old.
+  bool needs_nearer_relay() const;
   // True if the primary's clock error makes its frames too old, and that of session does not.
   bool avoids_clock_error(const RelaySession& session, const RelaySession& primary) const;
   // True if the path through the primary is too long for timely frames, and that of session is not.
@@ -58,6 +60,7 @@ class SessionRanker {
   bool can_end_stall(const RelaySession& session, const RelaySession& primary) const;
   bool has_newer_frames(const RelaySession& session, const RelaySession& primary) const;
   Duration compute_slack(const RelaySession& session, Duration frame_age) const;
+  Duration compute_usual_slack(const RelaySession& session) const;
   bool reports_timely_media(const RelaySession& session) const;
   // True if a nearer relay is known, and the frames of this one would often be too old.
   bool is_late_detour(const RelaySession& session) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/session/region_search.h"
+
 namespace voxcast {
 namespace {
 
@@ -47,6 +49,10 @@ void SessionReconciler::reconcile_sessions(TimePoint now) {
   if (RelaySession* session = select_new_trial(now)) request_state(now, *session, Trial);
   update_claims(now);
   next_update_time_ = planner_.update_connections(now);
+  if (ranker_.needs_nearer_relay()) {
+    next_update_time_ = std::min(next_update_time_,
+                                 search_unmeasured_regions(now, pool_, get_primary()->get_kind()));
+  }
   if (!get_primary() && !(pool_.get_sessions().empty() && pool_.directory.is_refused(now)))
     admission_.start_attempt(now);
   if (now < admission_.get_confirmation_deadline())
@@ -69,13 +75,14 @@ void SessionReconciler::reconcile_sessions(TimePoint now) {
   }
 }
 
-// A primary that answers and is only slow makes no claim urgent: if all relays are overloaded,
+// A near primary that answers and is only slow makes no claim urgent: if all relays are overloaded,
 // their viewers' handshakes would add to that.
 void SessionReconciler::update_claims(TimePoint now) {
   if (!clock_.has_estimate()) return;
   const RelaySession* primary = get_primary();
   const bool lacks_frames =
       !primary || primary->rank.health == SessionHealth::Lost ||
+      (ranker_.get_stall_start_time() && ranker_.needs_nearer_relay()) ||
       (now - ranker_.get_source_loss_time().value_or(now) >= min_source_loss_duration &&
        !ranker_.is_source_known() && primary->get_status().is_media_allowed);
   pool_.claims.update_state(now, clock_.get_cluster_time(now), lacks_frames);
@@ -288,6 +295,8 @@ void SessionReconciler::confirm_refusal(TimePoint now, RelaySession& session,
   // A ticket that no relay has accepted must not cost the whole cluster handshakes.
   const bool was_authenticated =
       !is_permanent_refusal(response.result) || !admission_.get_resume_token().empty();
+  if (response.result == JoinResult::TooFar)
+    search_unmeasured_regions(now, pool_, session.get_kind());
   const bool has_other_relay =
       planner_.contact_other_relays(now, session.get_kind(), was_authenticated);
   if (admission_.handle_unconfirmed_refusal(now, response, has_other_relay) ==
