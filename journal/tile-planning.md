@@ -66,10 +66,14 @@ The first run on 40 machines had 13 to 19 tiles of 22 to 33 ms, and a last tile 
 
 | Cause | Fix |
 |---|---|
-| A new tile spent up to 0.8 s in page faults, looked slow, and was replaced by another cold one | One heap with 384 MiB touched at start-up, on machines of up to 8 cores. The first 15 frames are not judged, and an encoder must be slow for 0.7 s |
+| A new tile spent up to 0.8 s in page faults, looked slow, and was replaced by another cold one | One heap with 384 MiB, later 704, touched at start-up, on machines of up to 8 cores. The first 15 frames are not judged, and an encoder must be slow for 0.7 s |
 | Four rigs were often late. Each encoder missed different images, and fewer than the median counted as a failure | It takes a fifth of them |
 | The base encoders dropped frames, since subsampled images had always meant starvation | They queue frames as at full effort |
 | Good rigs were flagged as misaligned. A crop removes occluders, and a missing pixel counted as free space | Not in a crop |
+
+The second run had a last tile of 69 ms, and 10 to 35% of each tile's frames lacked layers while 20 encoders were idle. I attribute most of that to `EffortController`, whose backoff after a few stalls lasts up to 32 s; no
+log shows it. A tile's controller now only decides whether it fuses at all, and the planner and the rule for late frames choose the rest. I first left level 1 out of the planner's choices, since it saves so little. A slow
+encoder whose box could not shrink further then lost its top layers instead of its delta forms.
 
 ## Tiles that are worse than none
 Of 500 generated scenarios, 32 limit the CPU of three or more encoders, and 14 of those start tiles. The limit is a share of recent use, so an idle encoder has almost nothing. Good seconds, %:

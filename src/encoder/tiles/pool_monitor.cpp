@@ -36,7 +36,8 @@ constexpr int min_cost_sample_count = 5;
 constexpr double cost_smoothing = 0.07;
 // One frame raises the cost by at most cost_smoothing times this ratio.
 constexpr double max_cost_ratio = 2.5;
-constexpr Duration cost_lifetime = 10s;
+// Frames without fusion are not measured, so a cost that has ended fusion must soon be tried again.
+constexpr Duration cost_lifetime = 10s, unfused_cost_lifetime = 1500ms;
 
 template <typename Value>
 Value select_median(std::vector<Value> values) {
@@ -51,6 +52,8 @@ void PoolMonitor::record_report(TimePoint now, const NodeName& name, const TileR
   const std::optional<TileFrameReport> previous = std::exchange(encoder.report, report).frame;
   encoder.report_time = now;
   if (!report.frame || (previous && previous->capture_time == report.frame->capture_time)) return;
+  if (report.frame->full_work_duration <= 0us)
+    encoder.cost_expiry_time = std::min(encoder.cost_expiry_time, now + unfused_cost_lifetime);
   encoder.cold_frame_count = std::max(encoder.cold_frame_count - 1, 0);
   if (++encoder.frame_count <= unmeasured_frame_count || encoder.cold_frame_count > 0 ||
       report.frame->full_work_duration <= 0us)

@@ -258,6 +258,23 @@ TEST_F(TileCoordinatorTest, APoolThatIsTooSmallLowersDetailEvenly) {
   for (const auto& [encoder, count] : layer_counts) EXPECT_NEAR(count, first_count, 0.5) << encoder;
 }
 
+TEST_F(TileCoordinatorTest, FusionReturnsSoonAfterThePoolWasStarved) {
+  start_show(6, 12);
+  const auto is_unfused = [](const TileAssignment& tile) {
+    return tile.min_effort_level == max_common_effort_level;
+  };
+  for (double slowdown = 1; std::ranges::none_of(get_plan().tiles, is_unfused); slowdown *= 1.05) {
+    ASSERT_LT(slowdown, 20);
+    for (const std::size_t index : {2, 3, 4, 5})
+      slowdowns[get_ranked_name(Role::Encoder, index)] = slowdown;
+    network.run_for(100ms);
+  }
+  network.run_for(200ms);
+  slowdowns.clear();
+  network.run_for(3s);
+  EXPECT_EQ(count_incomplete_frames(1s, "", 6), 0);
+}
+
 TEST_F(TileCoordinatorTest, StagesShareThePoolByTheirNeeds) {
   membership.stages.push_back(membership.stages[0]);
   membership.stages[1].name = "side";
