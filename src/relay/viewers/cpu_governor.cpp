@@ -102,7 +102,12 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
     lasting_layer_count =
         std::max({lasting_layer_count, backlog_layer_count, 1 + step_count * (step_count - 1) / 2});
   }
-  shed_layers(now, lasting_layer_count, state.layer_count);
+  const bool continues_overload = step_count > 0 && answered_layer_count_ > 0;
+  if (shed_layers(lasting_layer_count, state.layer_count)) {
+    if (!continues_overload)
+      increase_interval_ = std::min(3 * increase_interval_, max_increase_interval);
+    next_increase_time_ = now + increase_interval_;
+  }
 
   const int removed_count =
       shed_layer_count_ + std::max(backlog_layer_count - answered_layer_count_, 0);
@@ -171,14 +176,14 @@ int CpuGovernor::count_overload_steps(const ThreadState& state) const {
       std::clamp<Duration::rep>((cpu_time - stall) / overload_step_cpu_time, 0, max_layer_count));
 }
 
-// total_count includes the layers that have been shed since idle_sample_.
-void CpuGovernor::shed_layers(TimePoint now, int total_count, int layer_count) {
+// total_count includes the layers that have been shed since idle_sample_. Returns true if it is
+// more than that.
+bool CpuGovernor::shed_layers(int total_count, int layer_count) {
   const int count = total_count - answered_layer_count_;
-  if (count <= 0 || layer_count == 0) return;
+  if (count <= 0 || layer_count == 0) return false;
   const int new_count = std::min(shed_layer_count_ + count, layer_count - 1);
   answered_layer_count_ += std::max(new_count - std::exchange(shed_layer_count_, new_count), 0);
-  increase_interval_ = std::min(3 * increase_interval_, max_increase_interval);
-  next_increase_time_ = now + increase_interval_;
+  return true;
 }
 
 void CpuGovernor::restore_layer(TimePoint now) {

@@ -78,7 +78,7 @@ class CpuGovernor {
   Duration measure_lag(TimePoint now, const ThreadState& state);
   void start_busy_period();
   int count_overload_steps(const ThreadState& state) const;
-  void shed_layers(TimePoint now, int total_count, int layer_count);
+  bool shed_layers(int total_count, int layer_count);
   void restore_layer(TimePoint now);
 
   std::optional<Sample> previous_;

@@ -161,12 +161,12 @@ TEST_F(CpuGovernorTest, RestoresDetailSoonAfterAnIsolatedOverload) {
   EXPECT_EQ(governor.get_rate_fraction(), 1);
 }
 
-TEST_F(CpuGovernorTest, RestoresDetailWithinASecondOfAShortOverloadOfTwiceItsCapacity) {
+TEST_F(CpuGovernorTest, RestoresDetailWithinTwelveFramesOfAShortOverloadOfTwiceItsCapacity) {
   run_for(1s, 0.4);
   while (governor.get_rate_fraction() == 1) run_for(1ms, 2);
   EXPECT_NEAR(governor.get_rate_fraction(), 0.78, 0.01);
   EXPECT_LT(governor.get_layer_limit(), layer_count);
-  run_for(1s, 0.4);
+  run_for(12 * frame_interval, 0.4);
   EXPECT_GE(min_layer_limit, layer_count - 3);
   EXPECT_EQ(governor.get_layer_limit(), max_layer_count);
   EXPECT_EQ(governor.get_rate_fraction(), 1);
