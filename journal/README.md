@@ -22,6 +22,8 @@ from when they were measured; the current ones are in [docs/performance](../docs
 | [handshake-priority](handshake-priority.md) | Proofs, idle time and refusals in a join storm |
 | [cpu-admission](cpu-admission.md) | A relay is full while it still sends detail |
 | [shedding-by-lag](shedding-by-lag.md) | A stalled relay sheds nothing; one governor measures utilization and lag |
+| [takeover](takeover.md) | Dropped timers, an unread socket, and one rule for overload |
+| [world-on-one-machine](world-on-one-machine.md) | A saturated test machine, and viewers in the wrong region |
 | [relay-cost-per-viewer](relay-cost-per-viewer.md) | What a viewer costs a relay, and which cache misses went |
 | [control-nodes](control-nodes.md) | Authorization in front of etcd, and restarts from old or empty disks |
 | [damaged-state](damaged-state.md) | Checksums, and why no single node's time or version wins |

@@ -23,6 +23,9 @@ once the relay has a path to an encoder, as with the sums. The stage's source st
 **One behavior changed.** While a relay is dead, an empty relay now sells its own slots. It used to withhold them for the dead relay's viewers. The total is still at most the slots of all relays, which the survivors' reserves hold.
 The test of that case now also restarts the dead relay, and requires that it sells nothing.
 
+**That was undone later,** since such sales use up the reserve that a second failure needs. While registrars do not hear a viewer's home, they renew its lease on a relay that reports a free slot. A home that is only cut off then
+holds a second slot until the partition ends, which errs toward unsold. A viewer that moved and plays nowhere loses its slot after 8 s in which a registrar heard every relay; with several shards, no registrar can know that.
+
 ## Registrars
 Relays send a seat when it changes, and repeat it until it is acknowledged. The rules for evictions compare the times at which viewers were heard, which change all the time. A registrar therefore asks for fresh reports
 while a ticket is contested, so those rules are unchanged, and an uncontested seat costs nothing. Contested ones are checked in batches of 100. That made a thread of their own unnecessary.

@@ -115,4 +115,7 @@ the socket dropped them and their senders repeated them.
 
 In the failure of the fifth row, 39 viewers that the lost relay had just admitted froze for about 2 s or more. Why they waited was not traced, and ten runs do not show that it is gone.
 
-**Cost.** In `overload_in_join_storm.toml`, the admitted viewers had 73, 76, 98, 99 and 100% good seconds, against 100% in three runs before. The full-size storms were not run again.
+**Cost.** In `overload_in_join_storm.toml`, the admitted viewers had 73, 76, 98, 99 and 100% good seconds, against 100% in three runs before. The full-size storms were not run again. [One rule](takeover.md) has since replaced these two.
+
+On another VM at `b242bff6`, `crowded_hosts.toml` had 90.7% good seconds without stalls and 83 to 88% with them, far below the 99.6 and 98.2 above. Its relays used 7 cores and waited for 8, and the host withheld 1%.
+The earlier commit did not run beside it, so a regression is not ruled out.

@@ -50,6 +50,12 @@ What failed:
   of eight cores at 3.5, where a real one used 7 to 8.
 - On a machine with other work, at a load average of 60, the same relays admitted 65% of 1,400 viewers. Costs cannot be measured there.
 
+### The second fit
+
+Two runs at once, as before, but the host withheld about a tenth of the cores. The free fit made a viewer's datagram cost -2.9 µs, so it is now tied to a burst at the first fit's ratio.
+A wakeup costs 86 µs, a burst 10.9, a datagram in it 0.69, a received one 4.1 or 10.5, a handshake 262, and a seat report 43 ns a byte. The old table was 8 to 51% too low on the ten workloads; this one is 26% too low on `standbys`,
+19% on `idle`, 21% too high on `refusals`, and within 13% on the rest. A membership change took 1.95 ms among 10 relays and 1.46 among 200, which gives no slope. It and the encoder's costs were not refitted.
+
 ## Simulated against real
 
 The product is 0.2.0's. Real: `loadtest` on the same machine, two runs of seed 1. Simulated: seeds 1 to 3, with `--coarse-content`.
