@@ -68,7 +68,7 @@ void add_cluster_options(CLI::App& command, LoadTestArguments& arguments, CLI::O
       "Time 0, in seconds on the cluster timebase");
   start->check(CLI::Range(0.0, 1e12))->needs(cluster);
   command.add_option("--part-count", run.part_count, "Load generators that share the viewers")
-      ->check(CLI::Range(1, 1000))
+      ->check(CLI::Range(1, 100'000))
       ->needs(start, output);
   command.add_option("--part-index", run.part_index, "This load generator; 0 also runs rigs");
   command
