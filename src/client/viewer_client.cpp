@@ -308,6 +308,8 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
   } else if (const auto relay_list = parse_message<RelayList>(message)) {
     session.relay_name = relay_list->sender.name;
     if (directory.handle_relay_list(session.relay, *relay_list)) request_directory(session);
+  } else if (const auto changes = parse_message<RelayChanges>(message)) {
+    directory.handle_relay_changes(*changes);
   } else if (const auto stage_list = parse_message<StageList>(message)) {
     directory.handle_stage_list(*stage_list);
   }
@@ -340,8 +342,12 @@ void ViewerClient::handle_pong(TimePoint now, RelaySession& session, const Clock
 void ViewerClient::request_directory(const RelaySession& primary) {
   if (primary.get_state() != SessionState::Primary) return;
   const SessionStatus& status = primary.get_status();
-  const std::optional<DirectoryRequest> request =
-      reconciler_.get_pool().directory.make_request(status.directory_version);
+  RelayDirectory& directory = reconciler_.get_pool().directory;
+  if (const auto changes_request = directory.make_changes_request(status.directory_version);
+      changes_request && !status.load.is_base_only()) {
+    send_control_message(transport_, primary.get_id(), *changes_request);
+  }
+  const std::optional<DirectoryRequest> request = directory.make_request(status.directory_version);
   // Any RelayList names its sender.
   if (primary.relay_name.empty() || (request && !status.load.is_base_only())) {
     send_control_message(transport_, primary.get_id(), request.value_or(DirectoryRequest{}));

@@ -27,6 +27,8 @@ enum class MessageType : std::uint8_t {
   AudioResponse = 0x0f,
   // 0x10 and 0x11 are reserved.
   PlaybackSummary = 0x12,
+  RelayChangesRequest = 0x13,
+  RelayChanges = 0x14,
   // These three are defined in timeshift/.
   PartRequest = 0x18,
   PartFragment = 0x19,

@@ -6,6 +6,7 @@
 #include "protocol/clock_estimator.h"
 #include "protocol/node_messages.h"
 #include "protocol/outbound_messages.h"
+#include "protocol/relay_changes.h"
 #include "protocol/seat_messages.h"
 #include "protocol/tile_messages.h"
 
@@ -54,6 +55,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       {data, size});
   check_round_trips<FrameNotice, FrameRequest, TileEncoderList, TilePlan, TileReport>({data, size});
   check_round_trips<AudioRequest, AudioResponse>({data, size});
+  check_round_trips<RelayChangesRequest, RelayChanges>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

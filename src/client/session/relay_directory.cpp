@@ -1,6 +1,7 @@
 #include "client/session/relay_directory.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "protocol/handshake_claim.h"
@@ -9,8 +10,12 @@
 namespace voxcast {
 namespace {
 
-constexpr std::size_t max_relay_count = 1024;
+constexpr std::size_t max_learned_relay_count = max_relay_sample_size + 1;  // With the sender.
 constexpr Duration min_backoff = 100ms;
+
+std::uint32_t get_stage_hash(std::uint64_t directory_version) {
+  return static_cast<std::uint32_t>(directory_version >> 32);
+}
 
 }  // namespace
 
@@ -30,7 +35,9 @@ Result<Address> parse_web_origin(std::string_view url) {
 
 RelayDirectory::RelayDirectory(const std::vector<Address>& initial_addresses,
                                bool uses_web_addresses, std::uint64_t seed)
-    : uses_web_addresses_(uses_web_addresses), random_(Random(seed).derive_stream("directory")) {
+    : initial_count_(initial_addresses.size()),
+      uses_web_addresses_(uses_web_addresses),
+      random_(Random(seed).derive_stream("directory")) {
   for (const Address& address : initial_addresses) {
     relays_.push_back({.address = address, .is_initial = true});
   }
@@ -41,16 +48,13 @@ bool RelayDirectory::handle_relay_list(KnownRelay& sender, const RelayList& list
   if (KnownRelay* entry = find_relay(sender.address)) set_identity(*entry, list.sender);
   const std::size_t previous_count = relays_.size();
   for (const RelayContact& contact : list.other_relays) add_contact(contact);
-  // Unlike a sample, a page has the same order for every viewer.
-  if (list.page && relays_.size() > previous_count) {
-    std::span learned(std::ranges::find(relays_, false, &KnownRelay::is_initial), relays_.end());
-    random_.shuffle_range(learned);
-  }
+  // A page has the order of the membership.
+  if (list.page && relays_.size() > previous_count) random_.shuffle_range(get_learned_relays());
   if (!list.page || get_relay_hash(list.directory_version) != relay_hash_ ||
       list.page->first_index != next_relay_index_) {
     return false;
   }
-  // Each relay lists the others in its own order.
+  // Each relay draws its own sample.
   if (std::exchange(page_sender_hash_, sender.name_hash) != sender.name_hash &&
       list.page->first_index > 0) {
     next_relay_index_ = 0;
@@ -58,10 +62,32 @@ bool RelayDirectory::handle_relay_list(KnownRelay& sender, const RelayList& list
   }
   *next_relay_index_ += static_cast<std::uint32_t>(list.other_relays.size());
   if (!list.page->is_last) return true;
+  sample_size_ = *next_relay_index_;
   next_relay_index_.reset();
   std::erase_if(relays_,
                 [](const KnownRelay& relay) { return !relay.is_listed && !relay.is_initial; });
   return false;
+}
+
+void RelayDirectory::handle_relay_changes(const RelayChanges& changes) {
+  if (next_relay_index_ || changes.known_relay_hash != relay_hash_) return;
+  if (!changes.relay_hash) return restart_sample();
+  relay_hash_ = changes.relay_hash;
+  const auto is_removed = [&](const KnownRelay& relay) {
+    return std::ranges::count(changes.removed_name_hashes, relay.name_hash) > 0;
+  };
+  const auto removed_count = static_cast<std::size_t>(std::ranges::count_if(relays_, is_removed));
+  std::erase_if(relays_,
+                [&](const KnownRelay& relay) { return !relay.is_initial && is_removed(relay); });
+  for (const RelayContact& contact : changes.added_relays) add_contact(contact);
+  if (!changes.added_relays.empty()) random_.shuffle_range(get_learned_relays());
+
+  sample_size_ -= std::min(sample_size_, removed_count);
+  sample_size_ = std::min(sample_size_ + changes.added_relays.size(), max_relay_sample_size);
+  // Removals deplete a sample. If the cluster is smaller than a sample, every relay must be known.
+  const std::size_t tolerated_count =
+      changes.sample_size < max_relay_sample_size ? 0 : max_relay_sample_size / 8;
+  if (sample_size_ + tolerated_count < changes.sample_size) restart_sample();
 }
 
 void RelayDirectory::handle_stage_list(const StageList& list) {
@@ -76,7 +102,7 @@ void RelayDirectory::handle_stage_list(const StageList& list) {
   }
   if (received.size() != list.total_count) return;
   stages_ = std::exchange(received, {});
-  stage_list_version_ = list.directory_version;
+  stage_hash_ = get_stage_hash(list.directory_version);
 }
 
 KnownRelay* RelayDirectory::add_contact(const RelayContact& contact) {
@@ -85,9 +111,9 @@ KnownRelay* RelayDirectory::add_contact(const RelayContact& contact) {
   if (!address) return nullptr;
   KnownRelay* relay = find_relay(*address);
   if (!relay) {
-    if (relays_.size() >= max_relay_count) relays_.pop_back();
-    relays_.push_back({.address = *address});
-    relay = &relays_.back();
+    relay = get_learned_relays().size() < max_learned_relay_count ? &relays_.emplace_back()
+                                                                  : &select_replaced_relay();
+    *relay = {.address = *address};
   }
   set_identity(*relay, contact);
   if (contact.web_url.starts_with("https://")) {
@@ -98,13 +124,43 @@ KnownRelay* RelayDirectory::add_contact(const RelayContact& contact) {
   return relay;
 }
 
+// Prefers a relay of the previous sample, then one that has not been tried, then the region that is
+// furthest above its share. The home region's share is half of the sample.
+KnownRelay& RelayDirectory::select_replaced_relay() {
+  const std::span<KnownRelay> relays = get_learned_relays();
+  std::vector<std::size_t> weights(regions_.size());
+  const std::size_t remote_weight = std::max<std::size_t>(regions_.size(), 3) - 2;
+  for (const KnownRelay& relay : relays)
+    weights[relay.region_index] += is_in_home_region(relay) ? 1 : remote_weight;
+  const auto get_priority = [&](const KnownRelay& relay) {
+    return std::tuple(!relay.is_listed, !relay.needs_retry, weights[relay.region_index]);
+  };
+  const auto first_index = static_cast<std::size_t>(random_.draw_index(relays.size()));
+  KnownRelay* replaced = &relays[first_index];
+  for (std::size_t offset = 1; offset < relays.size(); ++offset) {
+    KnownRelay& relay = relays[(first_index + offset) % relays.size()];
+    if (get_priority(relay) > get_priority(*replaced)) replaced = &relay;
+  }
+  return *replaced;
+}
+
+void RelayDirectory::restart_sample() {
+  next_relay_index_ = 0;
+  for (KnownRelay& relay : relays_) relay.is_listed = false;
+}
+
+std::optional<RelayChangesRequest> RelayDirectory::make_changes_request(
+    std::uint64_t directory_version) const {
+  if (!relay_hash_ || next_relay_index_ || relay_hash_ == get_relay_hash(directory_version))
+    return std::nullopt;
+  return RelayChangesRequest{*relay_hash_};
+}
+
 std::optional<DirectoryRequest> RelayDirectory::make_request(std::uint64_t directory_version) {
   const std::uint32_t relay_hash = get_relay_hash(directory_version);
-  if (std::exchange(relay_hash_, relay_hash) != relay_hash) {
-    next_relay_index_ = 0;
-    for (KnownRelay& relay : relays_) relay.is_listed = false;
-  }
-  if (!next_relay_index_ && stage_list_version_ == directory_version) return std::nullopt;
+  const bool is_complete = relay_hash_ && !next_relay_index_;
+  if (!is_complete && std::exchange(relay_hash_, relay_hash) != relay_hash) restart_sample();
+  if (is_complete && stage_hash_ == get_stage_hash(directory_version)) return std::nullopt;
   return DirectoryRequest{next_relay_index_.value_or(DirectoryRequest::only_stages)};
 }
 

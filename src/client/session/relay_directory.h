@@ -3,11 +3,12 @@
 #include <array>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "core/random.h"
-#include "protocol/viewer_messages.h"
+#include "protocol/relay_changes.h"
 
 namespace voxcast {
 
@@ -44,7 +45,8 @@ struct KnownRelay {
   std::array<TimePoint, 2> attempt_times = {TimePoint::min(), TimePoint::min()};
 };
 
-// What relays have told a viewer about the cluster: all relays, and the stages of its ticket.
+// What relays have told a viewer about the cluster: a bounded sample of the relays, and the stages
+// of its ticket.
 class RelayDirectory {
  public:
   RelayDirectory(const std::vector<Address>& initial_addresses, bool uses_web_addresses,
@@ -52,10 +54,14 @@ class RelayDirectory {
 
   // Names sender, which is a session's copy of its entry. Returns true if the next page is due.
   bool handle_relay_list(KnownRelay& sender, const RelayList& list);
+  void handle_relay_changes(const RelayChanges& changes);
   void handle_stage_list(const StageList& list);
-  // Adds or updates a relay. Returns null if contact has no usable address.
+  // Adds or updates a relay. In a full sample, it replaces another. Returns null if contact has no
+  // usable address.
   KnownRelay* add_contact(const RelayContact& contact);
-  // Returns nothing if all relays and stages of the primary's directory_version have arrived.
+  // Returns nothing unless the sample is complete, and older than the primary's directory_version.
+  std::optional<RelayChangesRequest> make_changes_request(std::uint64_t directory_version) const;
+  // Returns nothing if the sample is complete and the stages of directory_version have arrived.
   std::optional<DirectoryRequest> make_request(std::uint64_t directory_version);
 
   void clear_retry_times() {
@@ -109,9 +115,13 @@ class RelayDirectory {
   };
 
   void set_identity(KnownRelay& relay, const RelayContact& contact);
+  void restart_sample();
+  KnownRelay& select_replaced_relay();
+  std::span<KnownRelay> get_learned_relays() { return std::span(relays_).subspan(initial_count_); }
 
   // The initial addresses, and then the others in a random order, so that viewers spread evenly.
   std::vector<KnownRelay> relays_;
+  std::size_t initial_count_;
   std::vector<Region> regions_{1};  // The first stands for an unknown region.
   std::uint8_t home_region_index_ = 0;
   bool uses_web_addresses_;
@@ -121,8 +131,9 @@ class RelayDirectory {
   Random random_;
   std::optional<std::uint32_t> relay_hash_;
   std::optional<std::uint32_t> next_relay_index_;  // Absent once that version is complete.
+  std::size_t sample_size_ = 0;  // Of the complete sample, including relays without an address.
   std::uint64_t page_sender_hash_ = 0;  // The name_hash of the relay that sent the last page.
-  std::optional<std::uint64_t> stage_list_version_;
+  std::optional<std::uint32_t> stage_hash_;
   std::vector<StageListEntry> stages_;
   StageList partial_stage_list_;
 };

@@ -169,7 +169,11 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (const auto audio_request = parse_message<AudioRequest>(message)) {
     send_audio(now, session, audio_request->first_capture_time);
   } else if (const auto page = parse_message<DirectoryRequest>(message)) {
-    send_directory(session, directory_.make_relay_page(page->first_relay_index));
+    send_directory(session,
+                   directory_.make_relay_page(page->first_relay_index, session.connection));
+  } else if (const auto changes = parse_message<RelayChangesRequest>(message)) {
+    send_control_message(transport_, session.connection,
+                         directory_.draw_relay_changes(changes->known_relay_hash));
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
     session.layer_count = std::min<int>(report->layer_count, max_layer_count);
     session.frame_age = std::min(report->frame_age, max_frame_age);

@@ -66,6 +66,9 @@ TEST(RelayDirectoryTest, AChangeOfOnlyTheStagesRequestsNoRelay) {
   directory.handle_stage_list({version, 1, 0, {{"main"}}});
   EXPECT_FALSE(directory.make_request(version));
   EXPECT_TRUE(directory.find_relay({"a", 1}));
+  EXPECT_FALSE(directory.make_changes_request(version));
+  EXPECT_EQ(directory.make_changes_request(make_directory_version(8, 2))->known_relay_hash, 7U);
+  directory.handle_relay_changes({.known_relay_hash = 7});
   EXPECT_EQ(directory.make_request(make_directory_version(8, 2))->first_relay_index, 0U);
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 TEST(ViewerDirectory, PagesFitAMessageAndListEveryOtherRelayOnce) {
   Membership membership;
-  for (int index = 0; index < 300; ++index) {
+  for (int index = 0; index < 256; ++index) {
     const std::string name = "relay-" + std::to_string(1000 + index);
     membership.nodes.push_back({.name = name,
                                 .role = Role::Relay,
@@ -22,15 +22,15 @@ TEST(ViewerDirectory, PagesFitAMessageAndListEveryOtherRelayOnce) {
 
   std::set<NodeName> names;
   for (bool is_last = false; !is_last;) {
-    const RelayList list = directory.make_relay_page(names.size());
+    const RelayList list = directory.make_relay_page(names.size(), 1);
     ASSERT_LE(serialize_message(list).size(), max_downlink_message_size);
     for (const RelayContact& contact : list.other_relays)
       ASSERT_TRUE(names.insert(contact.name).second);
     is_last = list.page.value().is_last;
   }
-  EXPECT_EQ(names.size(), 299U);
-  EXPECT_TRUE(directory.make_relay_page(UINT32_MAX - 1).other_relays.empty());
-  const RelayList stage_request = directory.make_relay_page(DirectoryRequest::only_stages);
+  EXPECT_EQ(names.size(), 255U);
+  EXPECT_TRUE(directory.make_relay_page(UINT32_MAX - 1, 1).other_relays.empty());
+  const RelayList stage_request = directory.make_relay_page(DirectoryRequest::only_stages, 1);
   EXPECT_TRUE(stage_request.other_relays.empty() && !stage_request.page);
 }
 
