@@ -213,6 +213,15 @@ bool BackbonePublisher::has_subscriber(const StageName& name, Role role) const {
   });
 }
 
+const StageName* BackbonePublisher::find_relay_stage(ConnectionId connection) const {
+  const auto match = subscriptions_.find(connection);
+  if (match == subscriptions_.end()) return nullptr;
+  const Subscription& subscription = match->second;
+  return subscription.peer.role == Role::Relay && stages_.contains(subscription.request.stage)
+             ? &subscription.request.stage
+             : nullptr;
+}
+
 bool BackbonePublisher::has_probe(const StageName& name) const {
   return std::ranges::any_of(stages_.at(name).subscriptions, [](const Subscription* entry) {
     return entry->request.is_probe && entry->status.is_accepted;

@@ -89,6 +89,8 @@ class BackbonePublisher : public StateMachine {
   bool has_subscriber(const StageName& name, Role role) const;
   // True if an accepted request of the stage has is_probe.
   bool has_probe(const StageName& name) const;
+  // Returns null unless connection is a relay's subscription, even a refused one.
+  const StageName* find_relay_stage(ConnectionId connection) const;
   const StageStateVersion& get_stage_state(const StageName& name) const;
   std::vector<DownstreamStatus> get_subscribers(const StageName& name) const;
 

@@ -467,6 +467,11 @@ bool StageSubscriber::has_delivering_link(TimePoint now) const {
   return std::ranges::any_of(links_, [&](const auto& link) { return link->is_delivering(now); });
 }
 
+bool StageSubscriber::is_relay_link(ConnectionId connection) const {
+  const UpstreamLink* link = find_link(connection);
+  return link != nullptr && !link->is_encoder();
+}
+
 bool StageSubscriber::has_encoder_path() const {
   return std::ranges::any_of(links_, [](const auto& link) {
     return link->get_health() != LinkHealth::Pending && link->get_health() != LinkHealth::Failed;

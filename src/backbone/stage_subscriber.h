@@ -58,6 +58,7 @@ class StageSubscriber : public StateMachine {
   SourceState get_source_state() const { return status_.source_state; }
   // Unlike get_source_state(), this also tells of a fault at SubscriptionLevel::None.
   bool has_encoder_path() const;
+  bool is_relay_link(ConnectionId connection) const;
   // As in CaptureClockResponse, by the active path, or by the one that would replace it.
   Duration get_provable_frame_age() const;
   SubscriberStatus get_status() const;

@@ -310,6 +310,8 @@ void ViewerClient::handle_control_message(TimePoint now, RelaySession& session, 
     if (directory.handle_relay_list(session.relay, *relay_list)) request_directory(session);
   } else if (const auto changes = parse_message<RelayChanges>(message)) {
     directory.handle_relay_changes(*changes);
+  } else if (const auto hints = parse_message<SourceHints>(message)) {
+    reconciler_.handle_hints(now, *hints);
   } else if (const auto stage_list = parse_message<StageList>(message)) {
     directory.handle_stage_list(*stage_list);
   }

@@ -29,6 +29,8 @@ enum class MessageType : std::uint8_t {
   PlaybackSummary = 0x12,
   RelayChangesRequest = 0x13,
   RelayChanges = 0x14,
+  SourceHintRequest = 0x15,
+  SourceHints = 0x16,
   // These three are defined in timeshift/.
   PartRequest = 0x18,
   PartFragment = 0x19,
@@ -47,6 +49,7 @@ enum class MessageType : std::uint8_t {
   TilePlan = 0x2c,
   TileReport = 0x2d,
   TileEncoderList = 0x2e,
+  CensusReport = 0x2f,
   ReverseOffer = 0x30,
   ReverseRequest = 0x31,
   ForwardedRequest = 0x32,

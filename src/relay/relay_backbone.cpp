@@ -77,6 +77,7 @@ void RelayBackbone::set_membership(TimePoint now, const Membership& membership) 
     Stage& stage = stages_[record.name];
     if (!stage.subscriber) stage = make_stage(now, record.name);
     stage.base_layer_cap_mbps = record.base_layer_cap_mbps;
+    stage.census->set_membership(*membership_, name_);
     if (has_topology_changed) {
       stage.subscriber->set_membership(now, membership);
     } else {
@@ -151,13 +152,24 @@ void RelayBackbone::handle_connected(TimePoint now, ConnectionId connection, con
 
 void RelayBackbone::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
   if (seats_.handle_message(now, connection, message)) return;
-  const bool is_handled = std::ranges::any_of(stages_,
-                                              [&](auto& entry) {
-                                                return entry.second.subscriber->handle_message(
-                                                    now, connection, message);
-                                              }) ||
-                          timebase_.handle_message(now, connection, message);
-  if (!is_handled) publisher_.handle_message(now, connection, message);
+  if (const auto report = parse_message<CensusReport>(message)) {
+    for (auto& [name, stage] : stages_) stage.census->handle_report(now, connection, *report);
+    return;
+  }
+  const bool is_handled = std::ranges::any_of(stages_, [&](auto& entry) {
+    if (!entry.second.subscriber->handle_message(now, connection, message)) return false;
+    if (get_message_type(message) == MessageType::PublisherStatus &&
+        entry.second.subscriber->is_relay_link(connection))
+      entry.second.census->record_contact(now, connection, true);
+    return true;
+  });
+  if (!is_handled && !timebase_.handle_message(now, connection, message)) {
+    publisher_.handle_message(now, connection, message);
+    if (get_message_type(message) == MessageType::SubscribeRequest) {
+      if (const StageName* name = publisher_.find_relay_stage(connection))
+        stages_.at(*name).census->record_contact(now, connection, false);
+    }
+  }
   if (!is_media_message(get_message_type(message))) propagate_state(now);
 }
 
@@ -175,6 +187,7 @@ void RelayBackbone::handle_timeout(TimePoint now) {
   if (now >= load_update_time_) {
     load_update_time_ = now + load_update_interval;
     update_admission(now);
+    update_censuses(now);
     check_revocations(now);
   }
   if (now >= level_update_time_) {
@@ -240,10 +253,10 @@ RelayBackbone::Stage RelayBackbone::make_stage(TimePoint now, const StageName& n
     publisher_.publish_audio(now, timebase_.get_cluster_time(now), name, packet);
     broadcast_update_(now, ShardAudio{id, packet});
   };
-  Stage stage{
-      .id = id,
-      .subscriber = std::make_unique<StageSubscriber>(
-          transport_, timebase_, name_, name, MediaCallbacks{forward_layer, forward_audio})};
+  Stage stage{.id = id,
+              .subscriber = std::make_unique<StageSubscriber>(
+                  transport_, timebase_, name_, name, MediaCallbacks{forward_layer, forward_audio}),
+              .census = std::make_unique<SourceCensus>(transport_)};
   stage.subscriber->set_level(now, stage.level);
   return stage;
 }
@@ -326,6 +339,16 @@ void RelayBackbone::update_admission(TimePoint now) {
   budget_.set_open_to_new_viewers(has_started_ && !is_base_only);
   budget_.set_cut_off(std::ranges::none_of(
       stages_, [](const auto& entry) { return entry.second.subscriber->has_encoder_path(); }));
+}
+
+void RelayBackbone::update_censuses(TimePoint now) {
+  for (auto& [name, stage] : stages_) {
+    std::optional<bool> has_frames;
+    if (stage.level != SubscriptionLevel::None)
+      has_frames = stage.subscriber->get_source_state() == SourceState::Streaming;
+    if (stage.census->update_census(now, has_frames))
+      broadcast_update_(now, ShardSourceCandidates{stage.id, stage.census->get_candidates()});
+  }
 }
 
 AudienceStatus RelayBackbone::sum_audience(StageId stage_id) const {

@@ -9,6 +9,7 @@
 #include "relay/relay_options.h"
 #include "relay/seats/seat_exchange.h"
 #include "relay/shard_messages.h"
+#include "relay/source_census.h"
 #include "relay/viewers/admission_budget.h"
 #include "timing/frame_timing_log.h"
 
@@ -44,6 +45,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
     StageId id = 0;
     double base_layer_cap_mbps = 0;
     std::unique_ptr<StageSubscriber> subscriber;
+    std::unique_ptr<SourceCensus> census;
     SubscriptionLevel level = SubscriptionLevel::None;
     TimePoint downgrade_time = no_timeout;
     int needed_layer_count = max_layer_count;
@@ -70,6 +72,7 @@ class RelayBackbone : public ConnectionHandler, private BackbonePublisher::Liste
                           int cpu_layer_limit) const;
   void propagate_state(TimePoint now);
   void update_admission(TimePoint now);
+  void update_censuses(TimePoint now);
   AudienceStatus sum_audience(StageId stage_id) const;
 
   Transport& transport_;

@@ -9,6 +9,7 @@
 #include "control/log/command.h"
 #include "core/audio_packet.h"
 #include "protocol/seat_messages.h"
+#include "protocol/viewer_messages.h"
 #include "relay/relay_status.h"
 #include "timing/frame_timing.h"
 
@@ -65,8 +66,15 @@ struct ShardEvictions {
   std::vector<SeatVerdict> evictions;
 };
 
+// Replaces the stage's earlier ones; see SourceCensus::get_candidates().
+struct ShardSourceCandidates {
+  StageId stage_id = 0;
+  std::vector<RelayContact> relays;
+};
+
 // Every shard must get every update, in order.
-using ShardUpdate = std::variant<ShardConfiguration, ShardLayer, ShardAudio, ShardEvictions>;
+using ShardUpdate =
+    std::variant<ShardConfiguration, ShardLayer, ShardAudio, ShardEvictions, ShardSourceCandidates>;
 
 // Sent a few times a second, and at once when a stage's demand rises or layer_limit changes.
 struct ShardReport {

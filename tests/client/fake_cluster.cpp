@@ -285,6 +285,14 @@ void FakeCluster::handle_viewer_message(ConnectionId id, ByteSpan message) {
         response.packets.push_back(audio[index].packet);
     }
     send_control_message(*this, id + 1, response);
+  } else if (parse_message<SourceHintRequest>(message)) {
+    // The answer of a complete SourceCensus.
+    SourceHints hints;
+    for (const FakeRelay& relay : relays) {
+      if ((relay.has_source || relay.is_silent) && hints.relays.size() < max_source_hint_count)
+        hints.relays.push_back(relay.contact);
+    }
+    if (now >= census_time && !hints.relays.empty()) send_control_message(*this, id + 1, hints);
   } else if (parse_message<DirectoryRequest>(message)) {
     send_directory(id + 1, *session.relay);
   } else if (session.sender) {

@@ -88,6 +88,7 @@ class FakeCluster : public Transport {
   std::size_t base_layer_size = layer_size;
   bool has_audio = false;
   int audio_request_count = 0;
+  TimePoint census_time = no_timeout;  // From then on, relays answer a SourceHintRequest.
   bool is_browser = false;
   bool serializes_websockets = false;  // One handshake at a time, as Firefox does for one address.
   bool is_viewer_suspended = false;

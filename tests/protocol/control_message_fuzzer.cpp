@@ -8,6 +8,7 @@
 #include "protocol/outbound_messages.h"
 #include "protocol/relay_changes.h"
 #include "protocol/seat_messages.h"
+#include "protocol/source_hints.h"
 #include "protocol/tile_messages.h"
 
 namespace voxcast {
@@ -55,7 +56,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       {data, size});
   check_round_trips<FrameNotice, FrameRequest, TileEncoderList, TilePlan, TileReport>({data, size});
   check_round_trips<AudioRequest, AudioResponse>({data, size});
-  check_round_trips<RelayChangesRequest, RelayChanges>({data, size});
+  check_round_trips<RelayChangesRequest, RelayChanges, SourceHintRequest, SourceHints,
+                    CensusReport>({data, size});
   check_clock_estimator({data, size});
   return 0;
 }

@@ -153,7 +153,8 @@ TimePoint ConnectionPlanner::update_connections(TimePoint now) {
   if (!may_search) return needs_search() ? run_search(now) : no_timeout;
   const TimePoint step_time =
       needs_search() ? run_search(now) : source_search_.open_due_sessions(now, search_step_time_);
-  return std::min(step_time, source_search_.retry_failed_relays(now));
+  return std::min(
+      {step_time, source_search_.retry_failed_relays(now), source_search_.request_hints(now)});
 }
 
 bool ConnectionPlanner::needs_search() const {

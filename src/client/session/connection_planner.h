@@ -20,6 +20,9 @@ class ConnectionPlanner {
   // Call after a refusal that other relays may not share. Returns false if none is left to ask.
   // Without uses_directory, only the initial addresses count.
   bool contact_other_relays(TimePoint now, TransportKind kind, bool uses_directory);
+  void handle_hints(TimePoint now, const SourceHints& hints) {
+    source_search_.handle_hints(now, hints);
+  }
   // Abandons its handshakes. The next search starts at once, in the home region.
   void end_search();
   // Requires current ranks. Returns when to call again.

@@ -105,6 +105,7 @@ class RelayDirectory {
   bool is_in_home_region(const KnownRelay& relay) const {
     return relay.region_index == home_region_index_;
   }
+  std::size_t count_relays() const { return relays_.size(); }
   bool has_several_regions() const { return regions_.size() > 2; }
   const std::vector<StageListEntry>& get_stages() const { return stages_; }
 

@@ -23,6 +23,9 @@ class SessionPool {
   // ones, so there each failure doubles the interval.
   bool is_retry_due(TimePoint now, const KnownRelay& relay, TransportKind kind,
                     Duration interval) const;
+  void send_message(const RelaySession& session, const auto& message) {
+    send_control_message(transport_, session.get_id(), message);
+  }
   // Destroys session. Its relay is not contacted again before its retry time.
   void close_session(const RelaySession& session);
   void close_sessions_if(auto should_close) {

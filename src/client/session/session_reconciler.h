@@ -28,6 +28,8 @@ class SessionReconciler {
   void handle_closed(TimePoint now, RelaySession& session, const Error& reason);
   void handle_refused_handshake(TimePoint now, RelaySession& session, Duration retry_delay);
 
+  void handle_hints(TimePoint now, const SourceHints& hints) { planner_.handle_hints(now, hints); }
+
   SessionPool& get_pool() { return pool_; }
   const SessionPool& get_pool() const { return pool_; }
   // May be null.

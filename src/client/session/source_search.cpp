@@ -16,6 +16,12 @@ constexpr int off_air_step_width = 2;
 constexpr int round_trips_per_step = 4;
 constexpr Duration retry_start_delay = 2s;      // Leaves the uplink to the first attempts.
 constexpr Duration min_retry_interval = 500ms;  // For one relay.
+constexpr Duration hint_interval = 100ms;
+// After this time without frames, the show has probably stopped.
+constexpr Duration urgent_hint_duration = 2s;
+constexpr Duration idle_hint_interval = 500ms;
+// A relay that has failed is named in every answer.
+constexpr Duration hinted_retry_interval = 2s;
 
 }  // namespace
 
@@ -75,6 +81,42 @@ TimePoint SourceSearch::retry_failed_relays(TimePoint now) {
   }
   next_retry_time_ = now + search_step_interval;
   return next_retry_time_;
+}
+
+TimePoint SourceSearch::request_hints(TimePoint now) {
+  const std::optional<TimePoint> loss_time = ranker_.get_source_loss_time();
+  const RelaySession& primary = *pool_.get_primary();
+  // The directory may lack the relay that has sent it.
+  if (!loss_time || ranker_.is_source_known() || !primary.get_status().is_media_allowed ||
+      pool_.directory.count_relays() + 1 < min_census_relay_count) {
+    return no_timeout;
+  }
+  next_hint_time_ = std::max(next_hint_time_, *loss_time + start_delay);
+  if (now < next_hint_time_) return next_hint_time_;
+  pool_.send_message(primary, SourceHintRequest{});
+  const bool is_urgent = now < *loss_time + urgent_hint_duration && !pool_.link.is_congested();
+  return next_hint_time_ = now + (is_urgent ? hint_interval : idle_hint_interval);
+}
+
+void SourceSearch::handle_hints(TimePoint now, const SourceHints& hints) {
+  const RelaySession* primary = pool_.get_primary();
+  if (!primary || !ranker_.get_source_loss_time() || ranker_.is_source_known()) return;
+  const TransportKind kind = primary->get_kind();
+  int free_count = get_step_width();
+  for (const RelayContact& contact : hints.relays) {
+    KnownRelay* relay = pool_.directory.add_contact(contact);
+    if (!relay || !pool_.directory.is_available(now, *relay) ||
+        !pool_.is_retry_due(now, *relay, kind, hinted_retry_interval) ||
+        pool_.count_sessions(
+            [&](const RelaySession& session) { return session.relay.is_same_relay(*relay); }) > 0) {
+      continue;
+    }
+    pool_.open_session(now, *relay, kind);
+    // These handshakes take the place of a step of the random search.
+    step_time_ = now;
+    next_hint_time_ = std::max(next_hint_time_, now + search_step_interval);
+    if (--free_count == 0) return;
+  }
 }
 
 int SourceSearch::get_step_width() const {

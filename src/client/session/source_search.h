@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/session/session_ranker.h"
+#include "protocol/source_hints.h"
 
 namespace voxcast {
 
@@ -20,6 +21,10 @@ class SourceSearch {
   // Keeps asking the relays that failed or did not answer, since one may return with frames. Such
   // handshakes cost the cluster nothing. Requires the same, and returns when to call again.
   TimePoint retry_failed_relays(TimePoint now);
+  // In a large cluster, asks the primary which relays may have frames. Requires the same, and
+  // returns when to call again.
+  TimePoint request_hints(TimePoint now);
+  void handle_hints(TimePoint now, const SourceHints& hints);
 
  private:
   int get_step_width() const;
@@ -31,6 +36,7 @@ class SourceSearch {
   TimePoint start_time_ = TimePoint::min();
   TimePoint step_time_ = TimePoint::min();  // Of the last step.
   TimePoint next_retry_time_ = TimePoint::min();
+  TimePoint next_hint_time_ = TimePoint::min();
   int attempt_count_ = 0;
   bool has_queued_ = false;
 };

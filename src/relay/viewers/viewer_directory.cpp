@@ -59,6 +59,9 @@ void ViewerDirectory::apply_configuration(const ShardConfiguration& configuratio
     if (previous && relay_hash_ != previous_relay_hash)
       record_changes(*previous, previous_relay_hash);
   }
+  std::erase_if(source_candidates_, [&](const auto& entry) {
+    return std::ranges::count(configuration.stages, entry.first, &ShardStage::id) == 0;
+  });
   std::vector<StageListEntry> stages;
   for (const ShardStage& stage : configuration.stages) {
     stages.push_back({stage.name, stage.state.state});
@@ -135,6 +138,23 @@ std::vector<StageList> ViewerDirectory::make_stage_lists(const Ticket& ticket) c
     list.total_count = stage_count;
   }
   return lists;
+}
+
+void ViewerDirectory::set_source_candidates(const ShardSourceCandidates& candidates) {
+  source_candidates_[candidates.stage_id] = candidates.relays;
+}
+
+SourceHints ViewerDirectory::draw_source_hints(StageId stage_id) {
+  const auto candidates = source_candidates_.find(stage_id);
+  if (candidates == source_candidates_.end()) return {};
+  std::vector<const RelayContact*> sample = shuffle_relays(candidates->second);
+  std::ranges::stable_partition(
+      sample, [&](const RelayContact* relay) { return relay->region == own_contact_.region; });
+  sample.resize(std::min(sample.size(), max_source_hint_count));
+  SourceHints hints;
+  for (const RelayContact* relay : sample) hints.relays.push_back(*relay);
+  while (serialize_message(hints).size() > max_downlink_message_size) hints.relays.pop_back();
+  return hints;
 }
 
 std::optional<RelayContact> ViewerDirectory::draw_redirect(bool allows_other_region) {

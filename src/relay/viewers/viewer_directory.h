@@ -5,6 +5,7 @@
 
 #include "core/random.h"
 #include "protocol/relay_changes.h"
+#include "protocol/source_hints.h"
 #include "relay/shard_messages.h"
 #include "security/access_verifier.h"
 
@@ -28,6 +29,9 @@ class ViewerDirectory {
   RelayList make_relay_page(std::uint32_t first_index, std::uint64_t sample_id) const;
   RelayChanges draw_relay_changes(std::uint32_t known_relay_hash);
   std::vector<StageList> make_stage_lists(const Ticket& ticket) const;
+  void set_source_candidates(const ShardSourceCandidates& candidates);
+  // Prefers this relay's region.
+  SourceHints draw_source_hints(StageId stage_id);
   // Returns a relay of the same region, unless there is none or allows_other_region is true.
   std::optional<RelayContact> draw_redirect(bool allows_other_region);
   // The other relays of this region.
@@ -61,6 +65,7 @@ class ViewerDirectory {
   std::vector<RegionQuota> quotas_;                    // This relay's region is the first.
   std::vector<std::size_t> remote_region_indexes_;     // For each of remote_relays_.
   std::deque<PreviousVersion> previous_versions_;      // The newest is the first.
+  std::map<StageId, std::vector<RelayContact>> source_candidates_;
   std::vector<StageListEntry> stages_;
   std::uint32_t relay_hash_ = 0;
   std::uint32_t stage_hash_ = 0;

@@ -72,6 +72,8 @@ void ViewerShard::handle_update(TimePoint now, const ShardUpdate& update) {
     delivery_monitor_.add_audio(now, audio->stage_id, cluster_now - audio->packet.capture_time);
   } else if (const auto* evictions = std::get_if<ShardEvictions>(&update)) {
     evict_sessions(now, evictions->evictions);
+  } else if (const auto* candidates = std::get_if<ShardSourceCandidates>(&update)) {
+    directory_.set_source_candidates(*candidates);
   } else {
     apply_configuration(now, std::get<ShardConfiguration>(update));
     maintenance_time_ = std::min(maintenance_time_, now + maintenance_interval);
@@ -174,6 +176,9 @@ void ViewerShard::handle_control_message(TimePoint now, ViewerSession& session, 
   } else if (const auto changes = parse_message<RelayChangesRequest>(message)) {
     send_control_message(transport_, session.connection,
                          directory_.draw_relay_changes(changes->known_relay_hash));
+  } else if (parse_message<SourceHintRequest>(message)) {
+    const SourceHints hints = directory_.draw_source_hints(session.stage_id);
+    if (!hints.relays.empty()) send_control_message(transport_, session.connection, hints);
   } else if (const auto report = parse_message<PlaybackReport>(message); report && session.sender) {
     session.layer_count = std::min<int>(report->layer_count, max_layer_count);
     session.frame_age = std::min(report->frame_age, max_frame_age);

@@ -75,8 +75,9 @@ TEST_P(SourceSearchTest, FindsTheOnlyRelayWithFramesInALargeRegion) {
   cluster.start_viewer();
   cluster.run_for(1s);
   Duration delay = partition_relays(cluster, 199, GetParam());
+  cluster.census_time = cluster.now + 1s;  // See SourceCensusTest.
   delay += cluster.measure_freeze(3s);
-  VOXCAST_EXPECT_FAILURE("LIVE-1", [&] { EXPECT_LE(to_milliseconds(delay), 2000); });
+  EXPECT_LE(to_milliseconds(delay), 2000);
 }
 
 TEST(SourceSearchReturnTest, FindsARelayThatReturnsDuringALongPartition) {
