@@ -23,6 +23,12 @@ constexpr Duration idle_hint_interval = 500ms;
 // A relay that has failed is named in every answer.
 constexpr Duration hinted_retry_interval = 2s;
 
+int count_pending_handshakes(const SessionPool& pool) {
+  return pool.count_sessions([](const RelaySession& session) {
+    return session.get_state() == SessionState::Connecting && !session.is_port_probe;
+  });
+}
+
 }  // namespace
 
 TimePoint SourceSearch::open_due_sessions(TimePoint now, TimePoint other_step_time) {
@@ -66,10 +72,7 @@ TimePoint SourceSearch::retry_failed_relays(TimePoint now) {
 
   const RelaySession& primary = *pool_.get_primary();
   const TransportKind kind = primary.get_kind();
-  const int pending_count = pool_.count_sessions([](const RelaySession& session) {
-    return session.get_state() == SessionState::Connecting && !session.is_port_probe;
-  });
-  for (int count = get_step_width() - pending_count; count > 0; --count) {
+  for (int count = get_step_width() - count_pending_handshakes(pool_); count > 0; --count) {
     KnownRelay* relay = pool_.directory.select_relay(now, kind, [&](const KnownRelay& known) {
       return known.needs_retry && pool_.is_retry_due(now, known, kind, min_retry_interval) &&
              pool_.count_sessions([&](const RelaySession& session) {
@@ -102,8 +105,11 @@ void SourceSearch::handle_hints(TimePoint now, const SourceHints& hints) {
   const RelaySession* primary = pool_.get_primary();
   if (!primary || !ranker_.get_source_loss_time() || ranker_.is_source_known()) return;
   const TransportKind kind = primary->get_kind();
-  int free_count = get_step_width();
+  // The random search continues, since the hints may all name relays that have failed.
+  int free_count =
+      std::min(get_step_width(), 2 * get_step_width() - count_pending_handshakes(pool_));
   for (const RelayContact& contact : hints.relays) {
+    if (free_count <= 0) return;
     KnownRelay* relay = pool_.directory.add_contact(contact);
     if (!relay || !pool_.directory.is_available(now, *relay) ||
         !pool_.is_retry_due(now, *relay, kind, hinted_retry_interval) ||
@@ -112,10 +118,8 @@ void SourceSearch::handle_hints(TimePoint now, const SourceHints& hints) {
       continue;
     }
     pool_.open_session(now, *relay, kind);
-    // These handshakes take the place of a step of the random search.
-    step_time_ = now;
     next_hint_time_ = std::max(next_hint_time_, now + search_step_interval);
-    if (--free_count == 0) return;
+    --free_count;
   }
 }
 
