@@ -48,7 +48,9 @@ Simulated with 80 relays and 40 viewers (`scenarios/regression/few_relays_with_f
 | All encoders lose power for 2 s | 0 of 3 fail; 2,111 ms | 0 of 3 fail; 2,111 ms |
 
 The first version, which these figures are of, let hinted handshakes replace a step of the random search. Failed relays are named in every answer, so they could have postponed that search
-indefinitely. Both now run, and hints open no handshake while two steps' worth are pending.
+indefinitely. Both now run, and hints open no handshake while two steps' worth are pending. That version passes the file's seed and five fresh ones (from 20270201), whose longest freezes are 1,083 to 1,431 ms.
+
+Seven generated scenarios from seed 20270301, which have under 28 relays, give the same figures in every column of the gate with and without both changes.
 
 ## Open
 
