@@ -50,7 +50,7 @@ def test_contains_the_viewer_library_the_binding_and_the_examples(installation):
 
 @pytest.mark.parametrize(
     "words, expected",
-    [("rep", ["replay"]), ("stage re", ["rehearsal", "remove"]), ("replay export --ou", ["--output"])],
+    [("rep", ["replay", "report"]), ("stage re", ["rehearsal", "remove"]), ("replay export --ou", ["--output"])],
 )
 def test_completes_subcommands_and_options(installation, words, expected):
     script = """source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1))
