@@ -50,6 +50,10 @@ The last change needed a limit. A cellular link's bursts look like jitter too. T
 | At most 10 ms of it | 84.5; 31.0 | 99.5; 21 |
 | **At most 20 ms, and less below a service rate of 12 Mbit/s (chosen)** | 85.0; 30.8 | 99.5; 19 |
 
+Together, the two changes raised the bad seconds of `links/shared_link_churn.toml` to 2.07% on four seeds, above its limit of 1.53; each alone stayed within it. Its streams have about 4 Mbit/s and share their links, so they also wait for each other.
+Limiting only the excused wait to streams above 4 to 8 Mbit/s left 1.88%. With the parity's rule limited to streams above 8 Mbit/s too, it is within the limit. Four seeds cannot separate these steps from chance. 56 viewers of the
+cohort `floor` kept the gain: 98.8% good seconds and 36.8 dB before both changes, and 100% and 37.2 dB with or without the limits.
+
 The rest was at the source. A tile's encoder just over its capacity fell 4 ms further behind with each frame, up to 145 ms, before it shed. With an effort for each tile, the whole scenario had 93.8%, and with the changes above 99.6%, at 22 switches a minute.
 Seeds 1 and 2 at `a144dcb5`, where a dead tile no longer lengthens the playout delay, had 98.4% and 99.9%, at 28 and 43 switches. So the target of 15 switches is missed.
 

@@ -81,8 +81,11 @@ double CapacityForecast::get_low_rate() const {
 // On a fast link a train is hardly longer than the jitter before it, which would halve the service
 // rate. A slow link's jitter is mostly its bursts of service, and then a wait is a lack of
 // capacity.
-Duration CapacityForecast::get_excused_wait(Duration jitter) const {
-  const double fraction = std::clamp(get_service_rate() / min_forecast_rate - 0.5, 0.0, 1.0);
+// A slow stream on a fast link probably shares it, and waits for the frames of other streams.
+Duration CapacityForecast::get_excused_wait(Duration jitter, double send_rate) const {
+  const double fraction = std::clamp(
+      std::min(get_service_rate() / min_forecast_rate - 0.5, 2 * send_rate / min_forecast_rate - 1),
+      0.0, 1.0);
   return from_seconds(fraction * to_seconds(std::min(jitter, max_excused_wait)));
 }
 

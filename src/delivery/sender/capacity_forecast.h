@@ -27,7 +27,7 @@ class CapacityForecast {
   // A low quantile of the capacity until the next feedback, for the limit on bytes in flight.
   double get_low_rate() const;
   // Returns the part of a train's wait that counts as jitter, and not as busy time.
-  Duration get_excused_wait(Duration jitter) const;
+  Duration get_excused_wait(Duration jitter, double send_rate) const;
 
  private:
   // How much a rate changes from one sample to the next.

@@ -46,8 +46,8 @@ void LinkEstimator::add_packet(const AcknowledgedPacket& packet) {
     forecast_.add_delivery(size, gap, gap);
   } else {
     // A standing queue may be another flow's, so only the wait beyond it counts.
-    const Duration wait =
-        state_.last_delay - state_.standing_delay - forecast_.get_excused_wait(state_.jitter);
+    const Duration wait = state_.last_delay - state_.standing_delay -
+                          forecast_.get_excused_wait(state_.jitter, state_.send_rate);
     forecast_.add_delivery(size, gap, std::clamp(wait, Duration{}, gap));
   }
   // A receiver that was suspended reads its backlog at once, which says nothing about the link.

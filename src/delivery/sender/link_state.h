@@ -61,10 +61,10 @@ struct LinkState {
   Duration round_trip_time = 100ms;
   Duration min_round_trip_time = round_trip_time;
 
-  // About one packet in a hundred is later than this. A repair then fails about as often by jitter
-  // as by another loss.
-  Duration get_jitter_peak() const { return jitter_peak_factor * jitter; }
-  static constexpr int jitter_peak_factor = 3;
+  // Jitter is heavy-tailed: about one packet in a hundred is later than three times its estimate,
+  // and hardly any than nine times. A slow stream often shares its link, and has little detail to
+  // lose before a frame.
+  Duration get_jitter_peak() const { return (send_rate > min_forecast_rate ? 3 : 9) * jitter; }
 };
 
 }  // namespace voxcast
