@@ -148,9 +148,13 @@ std::uint64_t FrameStore::find_or_add_frame(TimePoint now, Duration age,
   return frames_.get_end_index() - 1;
 }
 
+// A starved encoder skips frames, so either stream may overstate the interval.
 bool FrameStore::is_same_capture(const StoredFrame& frame, const StoredFrame& tile) const {
+  constexpr Duration max_skew = 25ms;
+  const Duration interval = std::min(frame_interval_.get_interval(),
+                                     tile_stores_[tile.tile_id]->frame_interval_.get_interval());
   return std::chrono::abs(frame.frame_id.capture_time - tile.frame_id.capture_time) <
-         frame_interval_.get_interval() / 2;
+         std::min(interval / 2, max_skew);
 }
 
 // tile is in an inner store, and has just taken layer.

@@ -74,6 +74,22 @@ TEST(FrameStore, JoinsTilesToTheirFrameInAnyOrderOfArrival) {
   EXPECT_FALSE(store.add_layer({}, test_start_time, make_tile_layer(max_tile_count, 0, 0)));
 }
 
+TEST(FrameStore, JoinsNoTileOfAnotherCaptureWhileFramesAreSkipped) {
+  for (const int tile_stride : {1, 3}) {
+    FrameStore store;
+    for (int index = 0; index < 90; ++index) {
+      const Duration elapsed = index * 34ms;
+      if (index % tile_stride == tile_stride - 1)
+        store.add_layer(TimePoint(elapsed), test_start_time + elapsed,
+                        make_tile_layer(1, index, 0));
+      if (index % 3 != 0) continue;
+      ASSERT_TRUE(store.add_layer(TimePoint(elapsed), test_start_time + elapsed,
+                                  make_test_layer(1, index, 0)));
+      EXPECT_EQ(store.get_frames().back().tiles.size(), tile_stride == 1 ? 1U : 0U) << index;
+    }
+  }
+}
+
 TEST(FrameStore, FreesTheLayersOfATileThatHasStopped) {
   FrameStore store;
   const SharedLayer layer = make_tile_layer(1, 0, 0);
