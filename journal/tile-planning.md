@@ -86,11 +86,16 @@ Of 500 generated scenarios, 32 limit the CPU of three or more encoders, and 14 o
 
 Seed 5167 misses 15 frames a second both without tiles (14) and with the trial (12.5). Seed 5406 was not traced.
 
+## A tile of another capture
+Eight real tiles on an overloaded machine gave viewers 10 invalid frames (P1). The base encoder skipped frames, so the relay's estimate of the frame interval grew, and half of it reached the previous capture's tile.
+`FrameStore` now takes the shorter of the two streams' intervals, and joins nothing over 25 ms apart. Both seeds that had failed then had no invalid frame. With a load average of 60 or more, they still miss P4 and P5.
+
 ## Slices
 Slices of 40,000 voxels are small at 2 mm, and the limit of 56 applies to each tile. 20 tiles had 169 slices, and 1.30 times the delta-form bytes of one frame at the 16 mm rung. Slices of the area that they have at 4 mm give 1.17.
 One tile's latency on four cores did not change beyond the noise: 30, 27 and 21 ms against 25, 28 and 20. The largest part of the rest is each tile's own layer 0, whose colors are finer than a large frame's.
 
 ## Open
 - The simulator's tiles are subsets of an untiled frame's slices, with costs from 4 mm scenes. It has no page faults, and fuses too cheaply at 2 mm.
+- In `world` on 40 real encoders, five ran the base layer. That was not traced.
 - The top-down cuts are greedy: 12 equal bodies gain nothing from a seventh tile.
 - An encoder that starts a large stage still asks for whole images first, and takes about a second to give that up.

@@ -6,8 +6,12 @@ The limit is a frame's CPU time, about 140 ns a voxel, spread evenly over the co
 | Tiles | Machines | Limit, ms | Half of the tiles: p50; p99 | 90% | All |
 |---|---|---|---|---|---|
 | 1, of 400,000 voxels | `pipeline_benchmark speed --as-tile`, four cores of a busy machine, three runs | 14 | | | 21 to 30; 35 to 52 |
+| 4 | Two-core encoders on one overloaded machine, no faults, two runs | | 17 to 18; 72 to 82 | As all | 33 to 35; 161 to 170 |
+| 8 | The same | | 15 to 16; 53 to 134 | As all | 51 to 57; 195 to 222 |
 | 13 to 17, of 3.2 million | 40 machines of four cores, `b8b73f4c`, with faults | 7.5 | 20; 97 | 40; 181 | 69; 264 |
 | 16 to 27, of 5 million | The same | 8 | 18; 83 | 38; 233 | 73; 303 |
+
+The rows for 4 and 8 tiles show the shape only: the load average was about 100 on 32 cores, the encoders waited for 6 to 12 cores, and the tiles had lowered their effort.
 
 On the 40 machines with 3.2 million points, the encoders' threads computed for 23 cores, were in the kernel for 5, waited for a CPU for 18 and for a disk for 0.1. A machine with a tile was idle for 35 to 55% of the time, waiting for the next
 frame's images. Four virtual cores run the event loop, two threads that read the rigs, two pools of four, and the tunnel between the machines, so a frame's tasks wait for each other's cores.
