@@ -51,11 +51,12 @@ The last change needed a limit. A cellular link's bursts look like jitter too. T
 | **At most 20 ms, and less below a service rate of 12 Mbit/s (chosen)** | 85.0; 30.8 | 99.5; 19 |
 
 Together, the two changes raised the bad seconds of `links/shared_link_churn.toml` to 2.07% on four seeds, above its limit of 1.53; each alone stayed within it. Its streams have about 4 Mbit/s and share their links, so they also wait for each other.
-Limiting only the excused wait to streams above 4 to 8 Mbit/s left 1.88%. With the parity's rule limited to streams above 8 Mbit/s too, it is within the limit. Four seeds cannot separate these steps from chance. 56 viewers of the
+Limiting only the excused wait to streams above 4 to 8 Mbit/s left 1.88%. With the parity's rule limited to streams above 8 Mbit/s too, it is within the limit. Four seeds cannot separate these steps from chance: on 20 others, `7e0a01a5` had 1.54%, both changes 1.70%, and each alone 1.63 and 1.86%.
+56 viewers of the
 cohort `floor` kept the gain: 98.8% good seconds and 36.8 dB before both changes, and 100% and 37.2 dB with or without the limits.
 
 The rest was at the source. A tile's encoder just over its capacity fell 4 ms further behind with each frame, up to 145 ms, before it shed. With an effort for each tile, the whole scenario had 93.8%, and with the changes above 99.6%, at 22 switches a minute.
-Seeds 1 and 2 at `a144dcb5`, where a dead tile no longer lengthens the playout delay, had 98.4% and 99.9%, at 28 and 43 switches. So the target of 15 switches is missed.
+Seeds 1 and 2 at `a144dcb5`, where a dead tile no longer lengthens the playout delay, had 98.4% and 99.9%, at 28 and 43 switches. The file's seed at `4ab9133a` had 98.4% and 32. So the target of 15 switches is missed.
 
 On real processes, a copy with two performers and seven encoders of one core had 89.5% on a busy machine, with every required criterion met. Its tiles mostly had 9 of 11 layers, the front row a median deficit of over 2 dB, and 4 to 6% of the frames closed at the playout deadline.
 
@@ -84,7 +85,8 @@ Real processes on a busy machine: one relay and 60 viewers of the band's cohorts
 
 Other viewers' bursts had overwritten the shared buffer, so over a third of the bytes were copied again for the parity. The first change removed that and gained nothing in all: three alternating pairs had 0.28 to 0.30 cores on both
 sides. Its blocks lived for 400 ms, so each was cold memory from `malloc`. The three parts of the second change were measured only together, and only once: encryption also fell by 13% in that run, so some of its 13% is probably noise.
-The ratio to the baseline in `band.toml` needs a quiet machine, and is not measured here. The kernel has about 40%, most of it for each send.
+On a quiet machine, the relays of `band.toml` then took 1.0 to 1.1 cores for 15.6 to 16.2 Mbit/s a viewer (`3657df46`, seeds 1 to 3). The baseline took 0.70 to 0.80 for about 10 Mbit/s, in other runs. That is
+still about 1.4 times, so the floor of 1.25 is **missed**. The kernel has about 40%, most of it for each send.
 
 **Tiles cost more for each viewer,** since their blocks are never shared or merged with the base layer. With 150 viewers of a solo act without poses, one stream took 21,000 samples at 8.2 Mbit/s. Overloaded tile encoders, whose frames
 stay open for long, took 18,500 at 1.9 Mbit/s. With all senders polling in one wakeup, and only after a change, that was 15,800 at 3.7 Mbit/s. Equal rates were not compared.
