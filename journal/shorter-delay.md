@@ -46,7 +46,49 @@ A short margin defeats `FlashFilter`: it decides before the next frame has arriv
 
 The second wait was dropped. It made every frame with a dead tile 30 ms older, and lost a base layer after a failover.
 
+## Result
+Commit `3657df46` at `cores_32` on a quiet virtual machine (AMD EPYC); seeds 1 to 3, one run each, all valid and with every required criterion met. It has many other changes too. No baseline ran beside it;
+its figures are [from another machine](baseline-large-shows.md). [Pipeline](../docs/performance/pipeline.md#a-frame-from-capture-to-display) has the arena's time table.
+
+| arena.toml | Floor | Before, seeds 101 and 102 | Now |
+|---|---|---|---|
+| Peak age on broadband, ms | 222 | 282, 278 | **243, 235, 235: missed** |
+| The worst other cohort but LTE | 325 | 329, 328 | 321, 320, 319 |
+| Good seconds, % | 98.6 | 97.3, 97.9 | **98.16, 98.40, 98.52: missed** |
+| The same on LTE | 83 | 83.1, 84.0 | 84.6, 84.4, 83.6 |
+| Switches a minute, worst cohort but LTE | 25 | 40, 38 | **33, 28, 44: missed** |
+
+| Cohort | Good seconds, % | Switches | Geometry error, mm | Luma, dB | Longest audio gap, ms | The baseline's |
+|---|---|---|---|---|---|---|
+| `broadband` | 99.9, 100, 100 | 6, 4, 5 | 3.55, 3.53, 3.66 | 32.19, 31.78, 32.03 | 0, 0, 0 | 0, 80, 0 |
+| `busy_wifi` | 98.6, 99.1, 99.1 | 31, 26, 30 | 3.79, 3.91, 4.12 | 31.81, 31.25, 31.47 | 280, 200, 320 | 120, 420, 260 |
+| `narrow_link` | 99.4, 99.6, 99.7 | 12, 11, 10 | 4.10, 4.06, 4.27 | 31.48, 30.92, 31.23 | 0, 20, 40 | 40, 100, 100 |
+| `household` | 99.2, 99.1, 99.3 | 18, 18, 14 | 3.90, 3.98, 4.18 | 31.95, 31.42, 31.77 | 100, 80, 80 | 120, 120, 120 |
+| `watch_party` | 97.7, 98.6, 98.6 | 33, 28, 30 | 4.12, 4.06, 4.25 | 31.58, 31.14, 31.02 | 600, 100, 480 | 280, 240, 560 |
+| `mobile` | 99.4, 99.3, 99.5 | 19, 16, 20 | 3.57, 3.56, 3.69 | 31.95, 31.62, 31.95 | 260, 400, 220 | 120, 400, 160 |
+| `weak_headset` | 96.7, 97.2, 98.2 | 20, 18, 44 | 4.48, 4.46, 4.58 | 31.03, 30.86, 30.02 | 200, 0, 0 | 0, 0, 20 |
+| `recorded_lte` | 84.6, 84.4, 83.6 | 75, 73, 75 | 4.49, 4.56, 4.75 | 30.03, 29.69, 29.52 | 1,860, 1,100, 1,220 | 1,400, 1,360, 1,340 |
+
+Outside LTE, no geometry error rose by over 4.1%, and only `weak_headset` on seed 1 lost over 0.3 dB (0.38). **The mean audio gap is still 30 to 70 ms above the baseline's** for `watch_party`, `mobile` and
+`weak_headset`; the last by one gap that was not traced.
+
+**What stands in the way.** Broadband's frames are first displayed 53 ms above the limit: 17 of margin, 14 of decoding on one thread, 10 of encoding, and 9 in relays. Of the bad seconds outside LTE, at least a quarter are freezes at the two
+relay failures. Base layers could be fetched from the standby as audio is. `weak_headset` has the fewest good seconds, which was not traced.
+
+### band
+| | Floor | Seeds 1 to 3 |
+|---|---|---|
+| Good seconds, % | 96 | **90.5, 90.9, 90.1: missed** |
+| Switches a minute, p95 | 25 | **52, 71, 66: missed** |
+| Fusion; base layer; fine layers: mean, ms | | 10, 10, 12; 5, 6, 7; 14, 14, 14 |
+| The same, p99 | | 48, 37, 62; 20, 39, 46; 44, 33, 35 |
+
+**That is worse than earlier single runs,** of 95.2% on seed 3 and 95.3% on seed 2. Whether real-time priority or another change of that time caused it was not separated. The bad seconds are those in which the encoder sheds layers: on seed 1 at the two cuts,
+and on the others mostly at 34 to 37 s, when the failed encoder returns with a cold heap and both encode every layer. One shared heap with 1,000 MiB touched removed the freezes at the first cut, but not the shedding: 92.2% on seed 2.
+With TCMalloc and 1,280 MiB touched, an earlier commit with real-time priority had 98.6% and 49 switches on that seed. No run had a `refused` second; their cause was not found.
+
 ## Not built
 - **Decoding while the rest arrives** would save at most the transfer, 10 ms on broadband. The top layers are most of both the bytes and the decode time, and arrive last, so it needs blocks in slice order too.
 - **A budget for each address.** [The earlier reasons](bug-deep-buffer-near-base-rate.md#why-no-budget-for-each-address) still hold.
+- **A fix for seed 771008 of `links/downloads`,** which fails P5. A download's queue grows past the deadline over 5 s, while the stream has only base layers. The full buffer holds 263 ms, so only the download's next loss ends the freeze (F1).
 - **ARENA-1.** The harness could request the frames that its viewers displayed from the encoders, with `FrameRequest`; encoders offer that only to relays.
