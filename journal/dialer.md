@@ -25,6 +25,8 @@ Simulated with 400 relays in two regions and 60 viewers (`benchmarks/cluster/las
 | A third of the relays lose power | 229 ms | 250 ms |
 | The near region loses power | 347 ms | 340 ms |
 
+With 2,000 relays, on seed 20270110, both faults meet P3 after the change, with 222 and 319 ms.
+
 Considered, and not built:
 
 - **Digests of buckets in the request** need no history on the relay, but a bucket of long names can exceed a datagram.
@@ -52,10 +54,19 @@ indefinitely. Both now run, and hints open no handshake while two steps' worth a
 
 Seven generated scenarios from seed 20270301, which have under 28 relays, give the same figures in every column of the gate with and without both changes.
 
+On real processes (`voxcast loadtest`, the same partition of 58 of 60 relays, 24 viewers, 8 cores of a busy machine), in alternation. The good seconds vary too much there to show a difference.
+
+| Seed | Recovery before, ms | After | Good seconds before | After |
+|---|---|---|---|---|
+| 1 | 4,164 | 1,188 | 42% | 28% |
+| 2 | 4,113 | 1,438 | 16% | 17% |
+| 3 | 4,165 | 1,270 | 15% | 42% |
+| 4 | 4,245 | 1,370 | 52% | 32% |
+
 ## Open
 
 - Relays that are also cut off from each other have no census, and failed relays dilute the candidates. Viewers could report the candidates that did not answer.
 - GATE-1's seeds have at most 18 relays, so the census does not run in them. Their cause is still not traced.
-- Neither change has run on real processes at 28 relays or more, nor in the simulator at 2,000.
+- The sample has not run on real processes with over 256 relays, nor the census with over 80 relays or in a browser. Frames that return late are tested only on `SourceCensus` itself.
 - **The single dialer was not built.** `ConnectionPlanner` and `SourceSearch` still pace their handshakes separately, and hints are one more path. One queue and token bucket would change the
   timing of every marginal seed, so it needs the whole gate on fresh seeds.
