@@ -132,9 +132,6 @@ class LayerTap : public ConnectionHandler {
 // Two base encoders, three tile encoders and a spare; two roots and their child, each with a tap.
 class TilePathTest : public RelayClusterFixture {
  protected:
-  // The nodes' destructors send messages, and should_drop may use this object.
-  void TearDown() override { network.heal_partitions(); }
-
   void SetUp() override {
     for (int index = 0; index < 6; ++index)
       add_node("encoder-" + std::to_string(index), Role::Encoder);

@@ -14,6 +14,9 @@ namespace voxcast {
 // small synthetic frames. A killed node stays in the membership, as it does while etcd is down.
 class RelayClusterFixture : public testing::Test {
  protected:
+  // The nodes' destructors send messages, and should_drop may use the test's objects.
+  void TearDown() override { network.heal_partitions(); }
+
   static constexpr Duration frame_interval = 33333us;
   static constexpr Duration encode_latency = 40ms;
 
