@@ -28,3 +28,12 @@ The second option was rejected on these grounds, and not built.
   Read-ahead on the relay, pipelined requests and a lead that grows with the latency gave 91% and 11 layers.
 - The core reported an overdue timeline read as `TimePoint::min()`. A browser's `setTimeout` truncated that delay to 32 bits, and the worker's timer never fired.
   The native tests and the simulator passed; the page's test found it.
+- Archive nodes first repacked seconds on their event loop, which also receives the live stream. That work now has two threads of its own.
+
+## Open
+
+A head is fetched 8 to 32 s before its detail. With many positions, the archive node's cache has dropped the second by then, and reads all of it again: 50 viewers caused 2,597
+reads in 20 s. Storing the heads, or an index into the segment file, would remove most of those bytes.
+
+With 150 positions and a live recording on 16 cores of an overloaded machine, the median viewer showed 288 and 437 of 600 frames in two runs. The recording lacked 11 and 88 frames
+of 20 s. Its rigs and encoder also lacked CPU, and there was no control run, so the cause is unknown.
