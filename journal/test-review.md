@@ -231,3 +231,10 @@ Nine `*Rebroadcast*` tests and `AcceptsIdenticalReplay` failed on main. Both cau
 | **Leak, fixed:** `ended` and `live` within one second | The new show's rewind began with up to a second of the previous one. An export of the new show still has that second, since the archive assigns whole seconds to shows |
 
 Every option and identifier that the docs of 0.2.0 name, and that the sources had at `7e0a01a5`, is still in them. Those docs name no `/api` route.
+
+## `downloads` seed 771008 became an expected failure
+It has `cross_traffic`, and fails as the README's F1 says: the download's queue passes the deadline while only base layers are sent. The padding that prevented this is deleted, which may add such marks. But the seed
+still passed after that deletion, and a bisection shows that faster backbone pacing (5e566d39) flipped it. Of seeds 771000 to 771059, 8 failed at 7e0a01a5, 11 fail now, and 7 without that pacing. Reverting the pacing
+failed `download_near_deadline` seed 2001 and `Gate.SlowChurn` instead, and cost 3 ms at each hop, so it stays.
+
+`Gate.SlowChurn` passes on its four seeds, but seeds 101 to 120 average 1.5% bad seconds at 7e0a01a5 and 1.7% shortly before 4ab9133a, against the baseline's 0.8%. That regression is older than these changes, and is not fixed.

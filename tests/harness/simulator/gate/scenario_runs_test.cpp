@@ -95,7 +95,7 @@ const KnownSeed known_seeds[] = {
     {"../tests/promises/scenarios/split_timebase", 771020, ""},
     {"links/downloads", 771001, ""},
     {"links/downloads", 771007, frame_rate},
-    {"links/downloads", 771008, ""},
+    {"links/downloads", 771008, frame_rate},
     {"links/downloads", 771023, frame_rate},
     {"marginal/rate_drop_after_relay_crash", 1799482205, ""},
     {"regression/sold_out_last_relay", 1799482184, ""},
