@@ -81,6 +81,10 @@ P1 to P3 held in all. The limit is 28 cores of work spread over 160: 6 ms.
 took that for a slow encoder, and gave the box to another cold one, endlessly and without any fault. One machine had not shown it. In the later runs an encoder keeps its heap, and its first frames are not judged.
 There, 10 to 35% of each tile's frames still lacked layers while 20 encoders were idle.
 
+**A fourth run, of 3.2 million at 66c255bb,** has larger heaps and smaller tiles. It had 16 to 24 tiles, and half, 90% and all were done after 17, 32 and 63 ms (p99: 63, 170 and 220). Two of six audience hosts delayed their load generators by 12 and 17 ms,
+at only 4% and 12% steal, which I did not explain. All viewers had **61%** good seconds, a recovery of **2,241 ms** and **8 fps**; the other 234 had 91% and met every required criterion. Two of 40 encoders passed 1 GiB, by 6%.
+A tile's p50 is 17 ms and its p99 about 120 on nearly every machine, so the last of 20 is slow in most frames. No spare repeats a slow tile's frame.
+
 ## Question 4: commit a749b624
 
 One run of `voxcast simulate world.toml --scale full --threads 32`: 24 minutes, 8.3 core-hours and 52 GB.
@@ -97,3 +101,32 @@ One run of `voxcast simulate world.toml --scale full --threads 32`: 24 minutes, 
 
 26 viewers have under 17 fps, and 148 wait over 6 s for admission. All that I looked at are far from the stage and join while a third of the relays are down.
 They reach a relay of another region first, where their frames are too old, and take 4 to 15 s to find their own.
+
+## Question 5: commit 3657df46
+
+Ten hosts of 8 cores share the 40 encoders; the rigs have 4 or 8 hosts. One run each, on the machines as they came. **All three are invalid,** and all break P3 and P5. The world ran without `cpu_stall`, as the steal allows.
+A first start failed before its timeline, since `--part-count` was limited to 1,000.
+
+| | World, 50,000 | Arena, 20,000 | Band, 20,000 |
+|---|---|---|---|
+| Steal of the audience hosts: median; most | 12%; 52% | 13%; 62% | 9%; 48% |
+| Good seconds: all; the valid parts | **36%; 42%** | **68%; 74%** | **19%; 21%** |
+| Recovery, ms; lowest fps; evictions | **26,423; 0; 33** | **25,846; 0; 11** | **3,288; 0;** 0 |
+| Admitted | **99.7%** | All | All |
+| P1, P2, P4 | Hold | Hold | Hold |
+| Relays that shed, at the worst of three samples | 142 | 57 | 82 |
+| Mean ms: sensors; to the encoder; base layer and any untiled ones | 93; 6; 6 | 88; 6; 5 | 91; 14; 13 |
+| Backbone; relay, with the wait for tiles; link | 64; 31; 24 | 41; 39; 39 | 61; 43; 29 |
+| Margin; decoding and refresh | 69; 15 | 59; 23 | 54; 19 |
+| First displayed: mean, p99; limit | 308, 353; 171 | 299, 348; 150 | 323, 353; about 150 |
+| From publication to half, 90% and all of the relays: the median frame | 72, 177, 563 | 49, 82, 248 | 58, 127, 276 |
+| The same for the slowest 1% | 504, 655, 985 | 81, 324, 859 | 145, 446, 737 |
+| Audience hosts: computing, kernel, stolen, idle, % | 23, 22, 18, 37 | 24, 21, 16, 40 | 30, 24, 13, 33 |
+| Relay threads: running; waiting for a CPU, in cores | 103; 106 | 74; 68 | 94; 102 |
+
+The source is no longer the limit of the arena: it moved its detail to faster encoders, and went from 28% to 68%. **What stands in the way now:**
+
+- **Relay threads wait for a CPU as long as they run, beside a third of idle CPU, and then shed.** They share their hosts with load generators at real-time priority, so this layout cannot separate the two.
+- **The world lost its detail on all hosts at once,** quiet ones too, from the cut at 18 s until 42 s. Before and after that, quiet hosts near the stage had 89 to 100%. The stage had just moved to tiles, whose blocks viewers never share,
+  and five encoders ran its base layer. Those are suspects; I did not trace it.
+- **Some viewers are evicted, or freeze for up to 26 s.** Those that displayed almost nothing were concentrated on the most crowded hosts: 37 of the arena's 82 on the one with 62% steal. Neither is traced.
