@@ -16,8 +16,8 @@ The second cause is open. With the same crash and two erased disks, five of seve
 them ended in a recovery, which can lose it in the same way. The entry is also at risk if the survivor [restarts before its snapshot](bug-recovery-on-full-disk.md):
 a SIGTERM during the snapshot lost it in four of four runs, and in one of two before these fixes.
 
-No fix was tried. The likely one appends a `HardState` record that commits the last entry before `--force-new-cluster`. It writes to the only remaining copy of
-etcd's log, and no time was left for an independent test of that.
+**Later, a fix of that cause.** `test_recovers_etcd_from_its_last_member` lost a confirmed hold once in CI, after a clean stop. I suspected the shorter `stage hold`, but 18 runs at once on two cores each failed 5 times
+with and without that change. A recovery now first appends a `HardState` record that commits the last entry, and 0 of 36 runs failed. The record equals the one that etcd itself writes. The crash cases above were not run again,
+and nobody else has tested it, so the known issue stays.
 
-`EtcdResumePolicy.TwoFullDisksKeepAnEntryThatARecoveryWouldDrop` is the expected failure. It shows the decision for full disks; the likely fix would replace
-it with a test of the appended record.
+`EtcdResumePolicy.TwoFullDisksKeepAnEntryThatARecoveryWouldDrop` is still an expected failure. It shows the decision for full disks, which the appended record should make harmless.

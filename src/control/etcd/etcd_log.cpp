@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <fstream>
 #include <set>
+#include <tuple>
 
 #include <boost/crc.hpp>
 
 #include "control/etcd/etcd_message.h"
+#include "core/byte_writer.h"
 
 // A log file is a sequence of frames, followed by zeros. A frame is a 64-bit header, a Protocol
 // Buffers message (walpb.Record) and padding to a multiple of 8 bytes.
@@ -63,6 +65,31 @@ std::set<std::filesystem::path> list_newest_files(const std::filesystem::path& w
   return paths;
 }
 
+// Returns a message whose fields 1 and up are numbers.
+Bytes serialize_numbers(std::initializer_list<std::uint64_t> numbers) {
+  Bytes message;
+  ByteWriter writer(message);
+  for (std::uint64_t tag = 0; const std::uint64_t number : numbers) {
+    writer.write_varint(tag += 8);
+    writer.write_varint(number);
+  }
+  return message;
+}
+
+// crc is that of all earlier records.
+void write_record(std::ostream& file, std::uint64_t type, ByteSpan data, Crc32c crc) {
+  crc.process_bytes(data.data(), data.size());
+  Bytes record = serialize_numbers({type, crc.checksum()});
+  ByteWriter writer(record);
+  writer.write_varint(3 * 8 + 2);
+  writer.write_sized_bytes(data);
+  const std::uint64_t padding_size = -record.size() % frame_alignment;
+  const std::uint64_t header = record.size() | (padding_size > 0 ? (0x80 | padding_size) << 56 : 0);
+  record.resize(record.size() + padding_size);
+  file.write(reinterpret_cast<const char*>(&header), sizeof(header));
+  file.write(reinterpret_cast<const char*>(record.data()), std::ssize(record));
+}
+
 }  // namespace
 
 LogPosition read_log_file(std::istream& file, LogPosition position) {
@@ -99,6 +126,38 @@ std::uint64_t read_current_term(const std::filesystem::path& wal_directory) {
     }
   }
   return term;
+}
+
+Status commit_last_entry(const std::filesystem::path& wal_directory) {
+  const std::set<std::filesystem::path> paths = list_newest_files(wal_directory);
+  if (paths.empty()) return {};
+  // Each file repeats the state after its first records.
+  std::fstream file(*paths.rbegin(), std::ios::binary | std::ios::in | std::ios::out);
+  Crc32c crc;
+  std::uint64_t term = 0, vote = 0, commit_index = 0;
+  std::streamoff end_offset = 0;
+  for (Bytes bytes; read_record(file, bytes);) {
+    end_offset += static_cast<std::streamoff>(sizeof(std::uint64_t) + bytes.size() +
+                                              -bytes.size() % frame_alignment);
+    const EtcdMessage record = parse_etcd_message(bytes);
+    if (record.numbers[1] == crc_record_type) crc = resume_crc(record.numbers[2]);
+    crc.process_bytes(record.bytes[3].data(), record.bytes[3].size());
+    if (!record.is_valid || crc.checksum() != record.numbers[2]) return {};
+    if (record.numbers[1] != state_record_type) continue;
+    const auto numbers = parse_etcd_message(record.bytes[3]).numbers;
+    std::tie(term, vote, commit_index) = std::tie(numbers[1], numbers[2], numbers[3]);
+  }
+  std::uint64_t next_header = 0;
+  file.clear();
+  file.seekg(end_offset).read(reinterpret_cast<char*>(&next_header), sizeof(next_header));
+  const LogPosition position = read_log_position(wal_directory);
+  if (term == 0 || next_header != 0 || commit_index >= position.index) return {};
+
+  file.clear();
+  write_record(file.seekp(end_offset), state_record_type,
+               serialize_numbers({std::max(term, position.term), vote, position.index}), crc);
+  if (file.flush()) return {};
+  return make_error(ErrorCode::Unavailable, "cannot append to " + paths.rbegin()->string());
 }
 
 std::uint64_t read_cluster_id(const std::filesystem::path& wal_directory) {

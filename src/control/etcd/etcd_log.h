@@ -25,6 +25,11 @@ LogPosition read_log_file(std::istream& file, LogPosition position);
 // Returns the member's current Raft term, which can exceed that of its last entry.
 std::uint64_t read_current_term(const std::filesystem::path& wal_directory);
 
+// Appends a record that commits the log's last entry, since --force-new-cluster drops the entries
+// beyond the recorded commit index, which may lag a confirmed write. etcd must not be running.
+// Changes nothing if that entry is committed, or if the log does not end with an intact record.
+Status commit_last_entry(const std::filesystem::path& wal_directory);
+
 // Returns 0 if there is no log. The ID changes with each bootstrap, and not with a recovery.
 std::uint64_t read_cluster_id(const std::filesystem::path& wal_directory);
 

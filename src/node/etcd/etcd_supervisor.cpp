@@ -279,6 +279,8 @@ Task<Status> EtcdSupervisor::start_member() {
   const Result<Address> client_address = PortAllocator().allocate_address(client_address_.host);
   VOXCAST_CO_RETURN_IF_ERROR(client_address);
   const std::vector<std::string> arguments = make_arguments(*plan, *client_address);
+  if (plan->mode == EtcdStartPlan::Mode::Recover)
+    VOXCAST_CO_RETURN_IF_ERROR(commit_last_entry(wal_directory_));
   if (is_snapshot_due_) VOXCAST_CO_RETURN_IF_ERROR(co_await take_snapshot(arguments));
   client_address_ = *client_address;
   // By default, Go's heap grows to twice the live data.

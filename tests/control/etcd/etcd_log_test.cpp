@@ -1,5 +1,7 @@
 #include "control/etcd/etcd_log.h"
 
+#include <unistd.h>
+
 #include <sstream>
 
 #include <gtest/gtest.h>
@@ -49,6 +51,32 @@ TEST(EtcdLog, ChecksumsRejectAChangedPositionAndAcceptATornWrite) {
 TEST(EtcdLog, ReadsTheCurrentTermFromTheLastStateRecord) {
   EXPECT_EQ(read_current_term(fixture_directory), fixture_position.term);
   EXPECT_EQ(read_current_term(fixture_directory / "missing"), 0U);
+}
+
+TEST(EtcdLog, CommitsTheLastEntryWithTheRecordThatEtcdWrites) {
+  const std::string name = "0000000000000000-0000000000000000.wal";
+  const std::string contents = *read_text_file(fixture_directory / name);
+  const auto read_position = [&contents](std::size_t size) {
+    std::istringstream file(contents.substr(0, size));
+    return read_log_file(file, {});
+  };
+  // The shortest log with the last entry lacks the record that commits it.
+  std::size_t size = 0;
+  while (read_position(size) < fixture_position) ++size;
+  const std::filesystem::path directory = testing::TempDir() + "commit-" + std::to_string(getpid());
+  std::filesystem::create_directories(directory);
+  const auto commit_log = [&](const std::string& log) {
+    EXPECT_TRUE(write_file(directory / name, as_byte_span(log)));
+    EXPECT_TRUE(commit_last_entry(directory));
+    return *read_text_file(directory / name);
+  };
+  const std::string committed = commit_log(contents.substr(0, size));
+  ASSERT_GT(committed.size(), size);
+  EXPECT_EQ(committed, contents.substr(0, committed.size()));
+  EXPECT_EQ(commit_log(committed), committed);
+  const std::string torn = contents.substr(0, size + 12);
+  EXPECT_EQ(commit_log(torn), torn);
+  std::filesystem::remove_all(directory);
 }
 
 TEST(EtcdLog, ReadsTheClusterId) {
