@@ -238,3 +238,8 @@ still passed after that deletion, and a bisection shows that faster backbone pac
 failed `download_near_deadline` seed 2001 and `Gate.SlowChurn` instead, and cost 3 ms at each hop, so it stays.
 
 `Gate.SlowChurn` passes on its four seeds, but seeds 101 to 120 average 1.5% bad seconds at 7e0a01a5 and 1.7% shortly before 4ab9133a, against the baseline's 0.8%. That regression is older than these changes, and is not fixed.
+
+## `test_an_interrupted_export_leaves_nothing` was wrong
+It failed in two of three whole runs. The first guess, a passing gap at the live end, was wrong: the missing second was the one that the test corrupts. Three corrupt copies prove a loss, so the export
+fails at once instead of retrying, and the test passed only if a poll saw the output open before that. With a 2 s delay before the check, the export had exited in 2 of 2 runs. The test now replaces the
+files with directories, a read error that is retried; with the same delay it passed in 9 of 9 cases. Its assertions and timeouts are unchanged, and an independent review of the code accepted it.

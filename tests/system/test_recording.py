@@ -117,19 +117,22 @@ def has_open_file(process_id, directory):
 
 @pytest.mark.parametrize("output_name", ["frames", "show.vxc", "sound.wav"])
 def test_an_interrupted_export_leaves_nothing(cluster, tmp_path, output_name):
-    # While one segment is unreadable, the export keeps retrying with its output open.
+    # While one segment is unreadable, the export keeps retrying with its output open. A directory with the segment's
+    # name causes a read error. Corrupt contents would not do: they prove the loss, and the export fails at once.
     wait_for_second(cluster, get_cluster_second(cluster))
     second = list_capture_times(cluster, [])[-1] // 10**6
     wait_until(lambda: len(list(cluster.directory.glob(f"data/archive-*/*/*/*{second}.commit"))) == 3)
     contents = {path: path.read_bytes() for path in cluster.directory.glob(f"data/archive-*/*/*/*{second}.*.vxs")}
     try:
         for path in contents:
-            path.write_bytes(b"damaged")
+            path.unlink()
+            path.mkdir()
         export = cluster.start_command("replay", "export", "-o", tmp_path / output_name)
         wait_until(lambda: os.listdir(tmp_path) or has_open_file(export.pid, tmp_path))
         export.send_signal(signal.SIGINT)
     finally:
         for path, original_contents in contents.items():
+            path.rmdir()
             path.write_bytes(original_contents)
     assert export.wait(30) != 0
     assert os.listdir(tmp_path) == []
