@@ -13,6 +13,10 @@ Each question was written before its machines were started. `benchmarks/cluster/
 4. **Does `world.toml` hold at `full`, with 150,000 simulated viewers and CPU charged?** It needs about 50 GB and six core-hours, so it takes one machine of 32 cores that runs nothing else.
 5. **Does `world.toml` hold with 50,000 real viewers, and `band.toml` at `full`? Does the arena recover now that a stage leaves a slow encoder?** The world needs 93 audience hosts, at 555 viewers each.
    The other two then reuse 53 of them.
+6. **Does the search of all regions end the simulated world's failure of P5?** The failure did not appear at a small size, so it takes question 4's machine again.
+7. **What changes when all viewer traffic crosses a network with an MTU of 1,500?** So far viewers shared a machine with their relays, so relays also competed with load generators at real-time priority.
+   Such a machine sends a few hundred Mbit/s, which is about 20 viewers, so the number of machines limits the audience.
+8. **Do the fixes of question 5's and question 3's findings hold on such hosts?** Neither steal nor cold pages nor 200 relays can be had on one machine.
 
 ## Questions 1 and 2: commit 4f768196
 
