@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(voxcast VERSION 0.2.0 DESCRIPTION "Live volumetric video" LANGUAGES C CXX)
+project(voxcast VERSION 0.3.0 DESCRIPTION "Live volumetric video" LANGUAGES C CXX)
 
 option(VOXCAST_BUILD_TESTS "Build the tests" ON)
 option(VOXCAST_VIEWER_ONLY "Build only libvoxcast_viewer, without the dependencies of a node" OFF)

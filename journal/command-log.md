@@ -28,7 +28,7 @@ than in practice. The table counts the replica-steps, of 60,000, in which a repl
 | The same, and a control node repeats its own `live` (chosen) | 0; 168 | 0; 378 |
 
 The hybrid clock was the plan, and is perfect while clocks are. But one control node whose clock is behind then puts a held stage on air, which
-[no comparison of times can prevent](bug-command-order.md). Without clocks, the common recovery goes wrong instead: etcd is lost, the operator runs
+[no comparison of times can prevent](bugs/command-order.md). Without clocks, the common recovery goes wrong instead: etcd is lost, the operator runs
 `stage live`, the nodes start, and yesterday's `ended` takes the show off air.
 
 That entry argues that only wall times tell the two cases apart. It overlooks one fact: a control node that has run with a quorum ever since its

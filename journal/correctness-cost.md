@@ -11,13 +11,13 @@ steal in a run. Commits d0219de and bee7592 alternated, three runs each, on seed
 | Longest recovery, ms | 1,102, 1,227, 1,199 | 1,148, 1,573, 982 |
 | Median cores of encoders; relays | 5.64; 2.62 | 5.67; 2.57 |
 
-The lower fifth percentile and the doubled switches were not bisected, and the cohort was not recorded. The simulator later showed [a cause of the switches](bug-download-queue.md).
+The lower fifth percentile and the doubled switches were not bisected, and the cohort was not recorded. The simulator later showed [a cause of the switches](bugs/download-queue.md).
 
 `make gate` from seed 1799482181 was stopped after about 26 seeds of each file, with 141 failed runs and no generated scenario among them:
 
 | Scenario | Failed runs | Failure |
 |---|---|---|
-| The two `distant_region`, `relays_far_from_stage`, `viewers_far_from_relays` | 104 | [Distance](bug-one-way-delay.md) |
+| The two `distant_region`, `relays_far_from_stage`, `viewers_far_from_relays` | 104 | [Distance](bugs/one-way-delay.md) |
 | `download_near_deadline` | 21 | Not examined; it fails P5 on its known seed |
 | `probes_on_starved_relays` | 9 | Recovery in up to 2,680 ms, or down to 9.5 fps |
 | `downloads` | 4 | P5, down to 0 fps |
@@ -36,7 +36,7 @@ The same arena, with d261dba alternating against f7d8457 (the first three figure
 | Good seconds, % | 93.9, 96.4, 95.7; 94.8, 96.5, 96.6 | 95.5, 95.9, 95.7; 94.7, 96.6, 97.1 |
 | Late viewer-seconds | 463, 220, 214; 348, 204, 176 | 497, 455, 437; 637, 280, 235 |
 
-The additional late seconds are [fixed](bug-arena-late-seconds.md). The simulator's fix of the quality switches does not show on real processes: households had 67 to 80
+The additional late seconds are [fixed](bugs/arena-late-seconds.md). The simulator's fix of the quality switches does not show on real processes: households had 67 to 80
 a minute on f7d8457, against 74 to 87.
 
 ## The last fixes

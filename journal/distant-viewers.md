@@ -47,4 +47,4 @@ after a stall of the link does not separate sound from picture.
 
 ## Since
 
-The probe and its assumption broke P2 and were removed: see [bug-one-way-delay](bug-one-way-delay.md).
+The probe and its assumption broke P2 and were removed: see [one-way-delay](bugs/one-way-delay.md).

@@ -22,4 +22,4 @@ finding: bitstream 260,803 inputs, datagram 335,173, control message 94.6 millio
 segment 17.0 million.
 
 For 0.2.0, all 18 targets ran from an empty corpus for 600 s each, at a low priority on a busy machine. The segment target stopped early with
-[one finding](bug-unreadable-frame-record.md). The slowest had 18,744 inputs (bitstream), 76,668 (media session) and 95,427 (WebRTC handshake).
+[one finding](bugs/unreadable-frame-record.md). The slowest had 18,744 inputs (bitstream), 76,668 (media session) and 95,427 (WebRTC handshake).

@@ -12,7 +12,7 @@ perturbations is traced, and a fix is judged on them and on fresh seeds.
 | `shallow_link_near_capacity` | 5 of 30 fresh seeds | Headroom and light loss, fixed below |
 | Generated 771619 | A recovery of 3,023 ms on one commit | Repeated requests and a useless trial, fixed below |
 | `search_sustains_its_own_queue` 1799600001 | 2,013 and 2,054 ms on two commits | The uplink's queue, below. Open |
-| Generated 69 with `--stage-commands` | 1 of 2 perturbations | [COMMANDS-1](bug-shallow-buffer-loses-base-layers.md). Open |
+| Generated 69 with `--stage-commands` | 1 of 2 perturbations | [COMMANDS-1](bugs/shallow-buffer-loses-base-layers.md). Open |
 | `sold_out_starved_failover` 2018 and 1799482201 | 0 of 12 perturbations; 2,036 ms on an earlier commit | Not traced |
 | `download_near_deadline` 1 and 771001 | 0 of 12 perturbations | Its failures depend on the links that a seed draws |
 

@@ -7,7 +7,7 @@ By a model that wrote none of them. It read the changes up to 79c17a7b, and ran 
 | Trigger and effect | Result | Test |
 |---|---|---|
 | No relay has a viewer yet, and the preferred encoder, its rig or its link is 325 ms late. Every new viewer was `too_far`, though an admitted one played 30 fps from the other encoder. A relay changes its path only with frames, and gets frames only with a viewer | Fixed | `IdleRelaysAdmitANearViewerByTheOtherEncoder` |
-| A relay's clock is slewed at chrony's default limit of 83,333 ppm, while the delay to a viewer grows. Frames were displayed 589 ms old | [Fixed later](bug-slewed-clock.md): SLEW-1 | `ClockSlewTest` |
+| A relay's clock is slewed at chrony's default limit of 83,333 ppm, while the delay to a viewer grows. Frames were displayed 589 ms old | [Fixed later](bugs/slewed-clock.md): SLEW-1 | `ClockSlewTest` |
 | An audience joins during a rehearsal or hold. `CpuCapacity` measures its streams as nearly free, so only the egress limits it, as in 0.2.0. Shown on that class alone, with an assumed cost | Open: CPU-1 | `AnAudienceThatJoinsOffAirFitsOnceTheStageIsLive` |
 | Command log: a ticket is revoked for good, and again with an expiry time. The second command superseded the first, and a checkpoint then dropped it | Fixed: revocations have no effective parents | `ARevocationThatExpiresEarlierSupersedesNoOther` |
 | Command log: a command names a parent of another key. Replicas that got the child first lost the parent, even a hold | Fixed: a missing parent has a key | `AParentOfAnotherKeyIsNotSupersededInAnyOrderOfArrival` |

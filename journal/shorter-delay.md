@@ -89,6 +89,6 @@ With TCMalloc and 1,280 MiB touched, an earlier commit with real-time priority h
 
 ## Not built
 - **Decoding while the rest arrives** would save at most the transfer, 10 ms on broadband. The top layers are most of both the bytes and the decode time, and arrive last, so it needs blocks in slice order too.
-- **A budget for each address.** [The earlier reasons](bug-deep-buffer-near-base-rate.md#why-no-budget-for-each-address) still hold.
+- **A budget for each address.** [The earlier reasons](bugs/deep-buffer-near-base-rate.md#why-no-budget-for-each-address) still hold.
 - **A fix for seed 771008 of `links/downloads`,** which fails P5. A download's queue grows past the deadline over 5 s, while the stream has only base layers. The full buffer holds 263 ms, so only the download's next loss ends the freeze (F1).
 - **ARENA-1.** The harness could request the frames that its viewers displayed from the encoders, with `FrameRequest`; encoders offer that only to relays.

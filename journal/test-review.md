@@ -22,7 +22,7 @@ No existing scenario file, criterion or browser test changed.
 | Test | Change | Verdict |
 |---|---|---|
 | `EvictionDetector` (37b9695a) | A pong of an admitted session whose relay has no frames cancels a refusal | **Weaker.** Right for a refused trial while no relay has frames, as in seed 940153. But the pong may come from *any* admitted session: a viewer that the relays with frames close or refuse now passes while it holds a session on an isolated relay. It could require the connection that last carried media. The client's own count, and `recovery_max_ms` after a fault, remain. `docs/scenarios.md` does not give the new rule |
-| `KnownSeeds` 771766 and 1100 | The rows are unchanged; 771766 needs the new detector since 00f6c052 | **Weaker.** [Their bug](bug-trials-on-isolated-relays.md) was `Full` for admitted viewers while every relay was cut off, which the detector now excuses if the primary answers. That answer occurs in 771766 again. Only `ViewerKeepsOneReservationWhileAllRelaysAreIsolated` is sure to guard that fix |
+| `KnownSeeds` 771766 and 1100 | The rows are unchanged; 771766 needs the new detector since 00f6c052 | **Weaker.** [Their bug](bugs/trials-on-isolated-relays.md) was `Full` for admitted viewers while every relay was cut off, which the detector now excuses if the primary answers. That answer occurs in 771766 again. Only `ViewerKeepsOneReservationWhileAllRelaysAreIsolated` is sure to guard that fix |
 | `KnownSeeds` 940153 | New; first an expected failure, then a pass | Accepted. The detector's change alone made it pass; the product was not fixed |
 | `KnownSeeds` 940154, 940163 and 69; `family` | New expected failures | Stricter: none ran before. No earlier row, and no entry of `expected_file_failures`, was removed or widened |
 | `AStageNeverStepsBackAndAnEncoderRestoresIt` (ae285b99) | The added stage has `show = {4 s, 4 s}` | As strict: both comparisons still cover whole records, and the boundary must now survive the restore. The record is also the input, so only `AddingAStageStartsAShow` shows that the store sets it. `AddingAStageEndsNoRestoredShowThatLacksABoundary` covers the old input's restore |
@@ -44,10 +44,10 @@ By a developer (a model), with no further review.
 | Test | Restoration | Check |
 |---|---|---|
 | `EvictionDetector` | Only a pong of the still admitted connection that last carried media cancels a refusal. `docs/scenarios.md` gives the rule. The fixture `refuse_trial` now delivers media on that connection | Two new tests fail with the earlier rule. `KnownSeeds` and `ScenarioFiles` keep their results |
-| `KnownSeeds` 771766 and 1100 | The rows stay. The remaining refusals [harmed no viewer](bug-trials-on-isolated-relays.md#refusals-that-remain) in the traced runs | Without the first part of their fix, both seeds and the unit test still fail. Without the second part, none did, so it has a new unit test |
+| `KnownSeeds` 771766 and 1100 | The rows stay. The remaining refusals [harmed no viewer](bugs/trials-on-isolated-relays.md#refusals-that-remain) in the traced runs | Without the first part of their fix, both seeds and the unit test still fail. Without the second part, none did, so it has a new unit test |
 | `test_silent_control_nodes_delay_neither_a_restart_nor_new_keys` | The final `watch` is back, with its limit of 20 s | It passes. New keys are still required only if a control node answers at the start |
 
-Later, [the fix of T25-1 was undone](bug-earlier-move-oversells.md). Its tests are expected failures with the same inputs and limits, and `HiddenExcessTrackerTest` was deleted with its class.
+Later, [the fix of T25-1 was undone](bugs/earlier-move-oversells.md). Its tests are expected failures with the same inputs and limits, and `HiddenExcessTrackerTest` was deleted with its class.
 
 ## Changes from 585aa03 to a86c666
 
@@ -55,7 +55,7 @@ The verdicts come from reading each commit's changes. Only the restored and adde
 
 | Test | Change | Verdict |
 |---|---|---|
-| `DistantViewerMovesToARelay…` | A delay of 136 ms, not 140 | **Weaker, and it hid [a bug](bug-viewer-stays-on-late-relay.md).** The old input fails; **restored** as the expected failure DISTANCE-2 |
+| `DistantViewerMovesToARelay…` | A delay of 136 ms, not 140 | **Weaker, and it hid [a bug](bugs/viewer-stays-on-late-relay.md).** The old input fails; **restored** as the expected failure DISTANCE-2 |
 | `DistantRelaysOfTheSameRegionDoNotNarrowTheSearch` | Deleted | Weaker; **restored,** and passes |
 | `SavesTheLongestRevocationListOnAFullDisk` | A disk of 20 MiB, not the documented 16 | Weaker; **restored,** and passes |
 | `SlowOutageOfEveryEncoderLosesNoWholeSecond`, backlog_encoder_test.cpp | Deleted with the reverted fix of L4 | L4's remaining test had no pause or partition, so the first is **restored** as an expected failure |
@@ -72,7 +72,7 @@ The verdicts come from reading each commit's changes. Only the restored and adde
 | `ARebroadcastReadsEveryBucketAfterEtcdHasFailed` | Off air by the segments' marks, not the history | As strict: the same assertions. A hold in the history is no longer read |
 | `SpoolTest`'s file counts | Ignore `released-seconds` | As strict for every other file |
 | `ControlServiceTest`, `TheFirstReleaseReadsTheMembershipFile`, removed expected-failure markers | New fields; the production writer; the same or more assertions | Stricter |
-| `AMemberThatCannotStartOnAFullDiskKeepsItsData` | Replaced by the expected failure T22-1 after a revert | Its input could not tell a full disk from damage. [The later fix](bug-full-disk-quarantines-etcd.md) marks the disks as full, and keeps the assertion |
+| `AMemberThatCannotStartOnAFullDiskKeepsItsData` | Replaced by the expected failure T22-1 after a revert | Its input could not tell a full disk from damage. [The later fix](bugs/full-disk-quarantines-etcd.md) marks the disks as full, and keeps the assertion |
 | `DelayThatBecomesOneWayAtAnEqualRoundTripMovesNoClock` | The expected failure T16-7 again, after a revert | The same input and limit |
 | Other fixtures and helpers; the restorations of 585aa03 | No loosened assertion | As strict; stricter |
 

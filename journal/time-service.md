@@ -1,6 +1,6 @@
 # Distant viewers: a second bound from the servers' time service
 
-**Problem.** [The capture bound](bug-one-way-delay.md) charged the whole way back to the stage. Viewers of a relay 140 to 240 ms away were admitted,
+**Problem.** [The capture bound](bugs/one-way-delay.md) charged the whole way back to the stage. Viewers of a relay 140 to 240 ms away were admitted,
 received frames in time, and displayed nothing (DISTANCE-1). Nearer ones lost the time that repairs and detail need.
 That entry's "no fix for distance" holds only for round trips: servers have a second time source.
 

@@ -7,7 +7,7 @@
 
 namespace voxcast {
 
-// Runs check, which shows an open bug of the README's known issues by failing an assertion on the
+// Runs check, which shows an open bug of docs/known-issues.md by failing an assertion on the
 // calling thread. The test is then reported as skipped. It fails if check passes, so that a fix
 // removes the marker.
 inline void expect_failure(std::string_view bug_id, const std::function<void()>& check) {

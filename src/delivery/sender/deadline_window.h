@@ -8,7 +8,7 @@
 namespace voxcast {
 
 // Keeps the queue of a link that barely carries its viewers' base layers below the frames'
-// deadline. See journal/bug-deep-buffer-near-base-rate.md.
+// deadline. See journal/bugs/deep-buffer-near-base-rate.md.
 //
 // Such a queue never drains, so ByteBudget takes it for a download's. But a stream behind a
 // download had a large share of the link while the queue was short, whereas these streams had

@@ -18,7 +18,7 @@ const std::string recovery = "recovery_max_ms";
 const std::string frame_rate = "base_layer_fps_min";
 const std::string recovery_and_frame_rate = recovery + "|" + frame_rate;
 
-// By file name, without its extension. Each has a row in the README's known issues.
+// By file name, without its extension. Each has a row in docs/known-issues.md.
 const std::map<std::string, std::string> expected_file_failures = {
     {"deep_link_near_capacity", frame_rate},
 };
