@@ -12,6 +12,7 @@ Each bug's cause and fix has an entry in [bugs/](bugs/README.md).
 | [baseline](baseline.md) | The commit and figures that later gains are measured against |
 | [baseline-large-shows](baseline-large-shows.md) | A band, an ensemble, a worldwide audience and the arena on 32 cores, and where the time goes |
 | [release-figures](release-figures.md) | The performance tables of release 6c8a6fd, and superseded ones of later commits |
+| [earlier-figures](earlier-figures.md) | Performance tables of 0.1.0 and 0.2.0, and comparisons with them |
 | [timebase](timebase.md) | A cluster clock that never steps back |
 | [time-service](time-service.md) | Proving the age of frames far from the stage, with one wrong clock |
 | [transport](transport.md) | DTLS-SRTP as a state machine |

@@ -119,6 +119,6 @@ Here, this version is `845fafa`, on a quiet family 25 EPYC. Each version ran the
 | Weak headset: luma, dB | | 29.9, 29.9, 29.8 | 31.3, 31.1, 30.8 |
 | Quality switches a minute on broadband, p95 | 4 | **10, 27, 11** | **71, 117, 75** |
 
-On a family 26 EPYC, `947e099` [loses to the baseline](../docs/performance/cluster.md#40-viewers-on-8-cores): 90% good seconds against 97%. The machine, the seeds and the commit
+On a family 26 EPYC, `947e099` [loses to the baseline](earlier-figures.md#the-arena-with-40-viewers-on-8-cores): 90% good seconds against 97%. The machine, the seeds and the commit
 all differ, so the cause is open. Between the commits, the color tracks' fast forms returned, which gave weak headsets their detail back and costs the encoder CPU time.
 The next step is to alternate the two commits on one machine.

@@ -41,7 +41,7 @@ Shedding under overload limits layers today. It should become a limit on the byt
 | | Step | Files | Check |
 |---|---|---|---|
 | C1 | Score frames with 64 slices, then with tiles; find a sample's slice from the tree | `harness/scenario/quality/slice_layout.cpp`, `view/`, `record/display_log.h`, `check/reference_checker.cpp` | Today's scores do not change |
-| C2 | Decoder workers, as in [decode-threads](decode-threads.md#the-browser-not-built-yet) | `web/src/worker`, `web/wasm/decoder_exports.cpp`, `web/src/render`, `web/src/player` | The checksum of one worker |
+| C2 | Decoder workers, as in [decode-threads](decode-threads.md#the-browser) | `web/src/worker`, `web/wasm/decoder_exports.cpp`, `web/src/render`, `web/src/player` | The checksum of one worker |
 | C3 | Choose upsampling depths from the pose (after A3, B1). `FlashFilter` and the late-frame rule should count weight, not layers | `delivery/playout_buffer.cpp`, `delivery/receiver/flash_filter.cpp`, `client/viewer_client.cpp` | Screenshots after a head turn |
 | C4 | Tiles in playout and in the display gate; a frame never waits for a tile beyond its playout time | `delivery/playout_buffer.cpp`, `client/display_gate.cpp` | P1 for each tile |
 | C5 | Decode slices as they arrive; skip hidden cells before upsampling | `client/native/viewer.cpp`, after A5 `codec/decoder` | Not prototyped |

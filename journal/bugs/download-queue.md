@@ -1,6 +1,6 @@
 # A download kept its queue beyond the deadline
 
-F1, found by the gate, and the arena's [doubled quality switches](../correctness-cost.md), found by a developer's load test.
+DOWNLOAD-1 (formerly F1), found by the gate, and the arena's [doubled quality switches](../correctness-cost.md), found by a developer's load test.
 
 **Symptom.** In `download_near_deadline`, one of 20 viewers usually froze for seconds.
 

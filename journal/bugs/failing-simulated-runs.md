@@ -1,4 +1,4 @@
-# Simulated runs that failed P3 or P5
+# BASE-1 (formerly F3 to F9): simulated runs that failed P3 or P5
 
 - **Found by:** The gate and generated scenarios
 - **Resumed streams:** Viewers that share a link ramped up together after a failover. Their growth is now up to 2.5 times slower:

@@ -1,4 +1,4 @@
-# T1 to T11 and LIVE-1: recoveries that still exceed 2 s
+# RECOVERY-1 (T1 to T11) and LIVE-1: recoveries that still exceed 2 s
 
 Generated scenarios found these. `KnownSeeds` has the expected failures, and `SourceSearchTest` that of LIVE-1.
 

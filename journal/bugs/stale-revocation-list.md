@@ -5,7 +5,7 @@
 - **Causes:** The relay asked its peers only over TCP, which does not reach an outbound-only encoder, and gave up after 0.8 s. A revocation
   that was made while etcd was down had no signature, so other relays could not pass it on. A relay that had started without etcd did not
   save it either.
-- **Fix:** The list [travels on the media's connection](../../docs/protocol.md#revocations), and a starting relay forwards nothing until it has
+- **Fix:** The list travels on the media's connection, and a starting relay forwards nothing until it has
   its publisher's. By induction, so has every relay below it. The operator signs each revocation, so any node can carry it to a peer or to etcd.
   A registrar's unsigned report of a revocation no longer counts; it had let any relay's key lock a ticket out of other relays.
 - **Rejected:** Refusing joins until the list arrives hides the stage's state from viewers while no encoder runs. Withholding media at the
