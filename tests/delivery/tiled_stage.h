@@ -53,7 +53,7 @@ class TiledStage {
 
   SharedLayer encode_base_layer(int frame_index) {
     if (!base_layer_) {
-      base_layer_ = FrameEncoder({.stream_id = 1, .cell_level = 4})
+      base_layer_ = FrameEncoder({.stream_id = 1, .cell_level = base_level})
                         .encode(make_voxels(0), grid, {.layer_limit = 1, .is_subsample = true})
                         ->front();
     }
@@ -82,6 +82,8 @@ class TiledStage {
     EXPECT_TRUE(layers) << layers.error().message;
     return *std::move(layers);
   }
+
+  int base_level = 4;  // Of the base layer's nodes.
 
  private:
   SharedLayer base_layer_;

@@ -1,6 +1,7 @@
 #include "delivery/receiver/job_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <tuple>
 #include <utility>
@@ -17,7 +18,7 @@ constexpr int held_rank_bonus = SliceHint::ranks_per_level / 4;
 constexpr double new_level_margin = 0.05;
 // Upsampling may add this many times the points that were planned.
 constexpr double max_plan_error = 1.25;
-// Where a tile is missing, the base layer needs its first upsampled level for base quality. Its
+// Where a tile is missing, the base layer's first upsampled level precedes those of all slices. Its
 // second counts as that of a slice of this rank, and further ones do not lower its error.
 constexpr int base_layer_rank = 2 * SliceHint::ranks_per_level;
 constexpr int max_base_layer_depth = 2;
@@ -37,6 +38,29 @@ std::span<const SliceHint> get_valid_hints(const FrameUnits& stream,
   if (stream.units.front().slice_count > 1 || !std::ranges::all_of(stream.units, is_covered))
     return {};
   return hints;
+}
+
+// A crowded stage's base layer has nodes larger than a cell. It has base quality only if it is
+// upsampled to half of a cell's edge. Returns that depth, or 0 if its nodes are cells.
+int get_required_base_depth(const FrameUnits& frame) {
+  if (frame.tiles.empty() || frame.tiles.front().units.empty()) return 0;
+  const LayerRole& role = frame.units.front().role;
+  const int excess_level_count =
+      role.node_level - frame.tiles.front().units.front().role.node_level;
+  return excess_level_count > 0 ? std::min<int>(excess_level_count + 1, role.upsampling_depth) : 0;
+}
+
+// Returns limits without the points and the cost of the base layer's required upsampling.
+JobLimits reserve_base_upsampling(const PendingFrame& pending, int depth, JobLimits limits) {
+  double share = 1;
+  for (const PendingTile& tile : pending.tiles) share -= 1.0 * tile.shares.area / TileShares::whole;
+  if (depth == 0 || share <= 0) return limits;
+  const double added_count =
+      (std::pow(typical_upsampling_factor, depth) - 1) * pending.frame.units.front().point_count;
+  limits.max_cost -= cost_per_upsampled_point * added_count;
+  if (limits.max_point_count > 0)
+    limits.max_point_count = std::max(get_point_budget(limits) - share * added_count, 1.0);
+  return limits;
 }
 
 }  // namespace
@@ -69,7 +93,8 @@ int JobPlanner::plan_job(const PendingFrame& pending, const DecodedUnits& refere
                          const JobLimits& limits, FrameUnits& frame,
                          std::span<const DecodedUnits> tile_references) {
   start_streams(pending, reference, tile_references, frame);
-  select_units(limits);
+  required_base_depth_ = get_required_base_depth(pending.frame);
+  select_units(reserve_base_upsampling(pending, required_base_depth_, limits));
   finish_tiles(pending, frame);
   const Stream& stage = streams_.front();
   if (frame.tiles.empty() && (stage.hints.empty() || !stage.has_sliced_units())) {
@@ -235,7 +260,7 @@ void JobPlanner::list_steps() {
     }
   }
   std::ranges::sort(steps_, {}, [](const Step& step) {
-    return std::tuple(step.order, step.stream_index, step.slice_index);
+    return std::tuple(step.order, step.stream_index, step.slice_index, step.depth);
   });
 }
 
@@ -262,9 +287,10 @@ void JobPlanner::add_base_layer_steps() {
   // Its grid may differ from that of the tiles, but its cells are about as large as theirs.
   const int cell_level = streams_[1].output->units.front().role.node_level;
   double count = (typical_upsampling_factor - 1) * unit.point_count;
-  for (std::uint8_t depth = 1;
-       depth <= std::min<int>(unit.role.upsampling_depth, max_base_layer_depth); ++depth) {
-    const int order = depth == 1
+  const int max_depth = std::min<int>(unit.role.upsampling_depth,
+                                      std::max(max_base_layer_depth, required_base_depth_));
+  for (std::uint8_t depth = 1; depth <= max_depth; ++depth) {
+    const int order = depth <= std::max(required_base_depth_, 1)
                           ? std::numeric_limits<int>::min()
                           : base_layer_rank - SliceHint::ranks_per_level * (cell_level - depth);
     steps_.push_back(
@@ -283,8 +309,9 @@ double JobPlanner::choose_depths(double max_point_count, double max_cost) {
     std::uint8_t& depth =
         (*streams_[step.stream_index].output->upsampling_depths)[step.slice_index];
     const double count = added_count + step.added_count + (step.is_held ? 0 : new_margin);
+    const bool is_required = step.stream_index == 0 && step.depth <= required_base_depth_;
     if (depth + 1 != step.depth || count > max_added_count ||
-        count + hidden_count + step.hidden_count > max_decoded_count)
+        (!is_required && count + hidden_count + step.hidden_count > max_decoded_count))
       continue;
     depth = step.depth;
     added_count += step.added_count;

@@ -92,6 +92,7 @@ class JobPlanner {
   double unit_cost_ = 0;
   double point_count_ = 0;       // The sum of the tallies.
   double base_layer_share_ = 1;  // Of the stage's area: what no tile covers.
+  int required_base_depth_ = 0;  // The upsampling that precedes every unit of a tile.
   std::vector<DecodedUnits> tile_units_;
   TileMask intact_tiles_ = 0;
   std::vector<RankedUnit> ranked_units_;

@@ -142,6 +142,21 @@ TEST_F(TileSchedulerTest, ThePointBudgetCoversAllTilesAndFavorsTheView) {
   EXPECT_GE(frames.back().column_levels[2], 2);
 }
 
+TEST_F(TileSchedulerTest, ABaseLayerCoarserThanCellsIsUpsampledTwiceUnderAnyPointBudget) {
+  stage_.base_level = 5;
+  session_.head_pose = TiledStage::face_position(2.7F);
+  plan_.erase(plan_.begin(), plan_.begin() + 2);
+  for (const std::uint32_t max_point_count : {9000, 6000, 4000, 3000, 2000}) {
+    session_.max_point_count = max_point_count;
+    run_for(500ms);
+    for (const DecodedFrame& frame : run_for(200ms)) {
+      EXPECT_TRUE(frame.tiles.contains(4)) << max_point_count;
+      EXPECT_LE(frame.column_levels[2], 3) << max_point_count;
+      EXPECT_LE(frame.point_count, max_point_count);
+    }
+  }
+}
+
 TEST_F(TileSchedulerTest, ADeadTileCostsOnlyItsRegionAndASpareReplacesIt) {
   run_for(1500ms);
   const DecodedFrame before = run_for(200ms).back();
