@@ -18,6 +18,9 @@ constexpr Duration expiry_check_interval = 500ms;
 constexpr Duration max_refusal_duration = 500ms;
 // About 0.3 ms of work. A root sends each frame of 20 tiles to eight children in 10 ms.
 constexpr int tile_senders_per_batch = 4;
+// A tile has one source, so every viewer loses its detail if that one's uplink is saturated. It
+// serves the tree, and this many fallback subscribers of all regions together.
+constexpr std::ptrdiff_t max_tile_fallback_count = 8;
 
 // Returns the earliest capture time that a subscriber may receive. One that has confirmed state
 // withholds off-air media from the audience itself.
@@ -259,6 +262,7 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
   Stage& stage = match->second;
   if (is_first) stage.subscriptions.push_back(&subscription);
   const bool was_served = subscription.get_level() != SubscriptionLevel::None;
+  const bool had_tiles = subscription.is_tile_only();
   subscription.request = request;
   subscription.request_time = now;
   if (subscription.peer.role == Role::Relay) {
@@ -273,8 +277,9 @@ void BackbonePublisher::handle_request(TimePoint now, Subscription& subscription
     send_control_message(transport_, subscription.connection, stage.missing_rigs);
   const bool is_admitted = admit_fallback(now, stage, subscription, was_served);
   subscription.status.is_accepted =
-      request.level == SubscriptionLevel::None ||
-      (is_admitted && listener_.accept_subscription(subscription.peer, request));
+      request.level == SubscriptionLevel::None
+          ? had_tiles || has_tile_capacity(stage, subscription)
+          : is_admitted && listener_.accept_subscription(subscription.peer, request);
   update_subscription(stage, subscription);
   send_tile_encoders(stage, subscription);
   for (const auto& [tile_id, sender] : subscription.senders)
@@ -309,6 +314,15 @@ bool BackbonePublisher::has_fallback_capacity(const Stage& stage,
            other->request.fallback_priority <= request.fallback_priority;
   };
   return std::cmp_less(std::ranges::count_if(stage.subscriptions, is_ahead), max_fallback_count_);
+}
+
+// Applies max_tile_fallback_count.
+bool BackbonePublisher::has_tile_capacity(const Stage& stage, const Subscription& subscription) {
+  const auto is_served_fallback = [&](const Subscription* other) {
+    return other != &subscription && other->is_tile_only() && other->request.fallback_priority != 0;
+  };
+  return !subscription.request.is_tile_only() || subscription.request.fallback_priority == 0 ||
+         std::ranges::count_if(stage.subscriptions, is_served_fallback) < max_tile_fallback_count;
 }
 
 void BackbonePublisher::update_subscriptions(const Stage& stage) {

@@ -120,13 +120,14 @@ class BackbonePublisher : public StateMachine {
       if (!status.is_accepted || request.is_probe) return SubscriptionLevel::None;
       return is_base_only ? std::min(request.level, SubscriptionLevel::Base) : request.level;
     }
+    bool is_tile_only() const { return status.is_accepted && request.is_tile_only(); }
     int get_layer_count() const {
       return std::clamp<int>(request.layer_limit, 1, get_layer_limit(get_level()));
     }
     // Those that it may fetch, if they are not sent.
     int get_offered_tile_layer_count(TileId tile_id) const {
       const int layer_limit = std::min<int>(request.tile_layer_limits[tile_id], max_layer_count);
-      const bool is_served = request.is_tile_only() || get_level() != SubscriptionLevel::None;
+      const bool is_served = is_tile_only() || get_level() != SubscriptionLevel::None;
       return is_served && layer_limit > 1 && !is_base_only ? layer_limit : 0;
     }
     int get_tile_layer_count(TileId tile_id) const {
@@ -149,6 +150,7 @@ class BackbonePublisher : public StateMachine {
   bool admit_fallback(TimePoint now, const Stage& stage, Subscription& subscription,
                       bool was_served) const;
   bool has_fallback_capacity(const Stage& stage, const Subscription& subscription) const;
+  static bool has_tile_capacity(const Stage& stage, const Subscription& subscription);
   void update_subscriptions(const Stage& stage);
   void update_subscription(const Stage& stage, Subscription& subscription);
   void update_sender(const Stage& stage, Subscription& subscription, TileId tile_id);

@@ -441,7 +441,10 @@ void StageSubscriber::send_requests(TimePoint now, std::size_t needed_link_count
   }
   // The idle links of a node that needs no tiles from the encoders spare it the handshakes later.
   SubscribeRequest tile_request = request_;
-  if (uses_tiles && active_link->is_encoder()) tile_request.sent_tiles = all_tiles;
+  if (uses_tiles && active_link->is_encoder()) {
+    tile_request.sent_tiles = all_tiles;
+    tile_request.fallback_priority = active_link->get_candidate().fallback_priority;
+  }
   tile_links_.update_links(now, std::move(tile_request));
 }
 

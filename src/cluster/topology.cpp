@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <optional>
 
 #include "core/random.h"
 
@@ -155,11 +156,11 @@ NodeList select_region(NodeList relays, std::string_view region) {
   return relays;
 }
 
-// Returns the relays of region "a" for region "a/b", and none for a region without '/'.
-NodeList select_parent_region(const NodeList& relays, std::string_view region) {
+// Returns "a" for region "a/b", and nothing for a region without '/'.
+std::optional<std::string_view> find_parent_region(std::string_view region) {
   const std::size_t separator_index = region.rfind('/');
-  if (separator_index == std::string_view::npos) return {};
-  return select_region(relays, region.substr(0, separator_index));
+  if (separator_index == std::string_view::npos) return std::nullopt;
+  return region.substr(0, separator_index);
 }
 
 std::vector<UpstreamCandidate> compute_relay_candidates(const Membership& membership,
@@ -180,8 +181,9 @@ std::vector<UpstreamCandidate> compute_relay_candidates(const Membership& member
   const RegionTree tree(ranks);
   NodeList parents;
   for (const std::size_t parent : tree.get_parents(index)) parents.push_back(local_relays[parent]);
-  if (parents.empty()) {
-    parents = select_parent_region(upper_relays, self.region);
+  const std::optional<std::string_view> parent_region = find_parent_region(self.region);
+  if (parents.empty() && parent_region) {
+    parents = select_region(upper_relays, *parent_region);
     // The two roots of a subregion have different first parents.
     if (index < parents.size()) std::swap(parents.front(), parents[index]);
   }
@@ -196,6 +198,9 @@ std::vector<UpstreamCandidate> compute_relay_candidates(const Membership& member
     // The best-ranked relays may be full; the nearest in rank differ for each subscriber.
     std::ranges::reverse(local_relays);
     list.add_nodes(local_relays, fallback_priority, max_fallback_count);
+    // An encoder serves fallbacks of every subregion, so its egress would grow with their number.
+    for (auto region = parent_region; region; region = find_parent_region(*region))
+      list.add_nodes(select_region(upper_relays, *region), fallback_priority, roots_per_region);
   }
   list.add_encoders(membership, stage, fallback_priority, select_roots(upper_relays));
   return list.take_candidates();

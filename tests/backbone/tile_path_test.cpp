@@ -84,7 +84,9 @@ class LayerTap : public ConnectionHandler {
   };
 
   LayerTap(VirtualNetwork::Host& host, const NodeName& relay_name)
-      : link_(host.get_time(), host, {relay_name, Role::Relay, {relay_name, 1}}) {
+      : LayerTap(host, UpstreamCandidate{relay_name, Role::Relay, {relay_name, 1}}) {}
+  LayerTap(VirtualNetwork::Host& host, const UpstreamCandidate& candidate)
+      : link_(host.get_time(), host, candidate) {
     host.set_handler(this);
   }
 
@@ -225,6 +227,29 @@ class TilePathTest : public RelayClusterFixture {
  private:
   ClusterTime start_time_;  // The cluster time at the network's time 0.
 };
+
+TEST_F(TilePathTest, ATileEncoderServesTheTreeAndEightFallbackSubscribers) {
+  const NodeName encoder = get_tile_encoder(1);
+  std::vector<std::unique_ptr<LayerTap>> fallbacks;
+  for (int index = 0; index < 12; ++index) {
+    const std::string name = "fallback-" + std::to_string(index);
+    LayerTap& tap = *fallbacks.emplace_back(std::make_unique<LayerTap>(
+        network.add_host({name, Role::Relay, "near/" + name}),
+        UpstreamCandidate{encoder, Role::Encoder, {encoder, 1}, index == 11 ? 0U : 1U}));
+    tap.request.level = SubscriptionLevel::None;
+    tap.request.region = "near/" + name;
+    run_frames(100ms);
+  }
+  const auto has_tile = [](const auto& tap) { return !tap->frames.empty(); };
+  run_frames(500ms);
+  expect_complete_frames();
+  EXPECT_EQ(std::ranges::count_if(fallbacks, has_tile), 9);
+  EXPECT_TRUE(has_tile(fallbacks.back()));
+
+  fallbacks.front()->request.sent_tiles = 0;
+  run_frames(1500ms);
+  EXPECT_EQ(std::ranges::count_if(fallbacks, has_tile), 10);
+}
 
 TEST_F(TilePathTest, EachTileCrossesEachLinkOnceAndStartsNoBaseStream) {
   std::map<NodeName, std::size_t> tile_sizes;

@@ -246,6 +246,25 @@ TEST_F(RelayBackboneTest, SubregionsSubscribeToTheirParentRegionAndSurviveItsLos
     EXPECT_LT(viewers[index]->compute_max_freeze_ms(), 1000) << index;
 }
 
+TEST_F(RelayBackboneTest, SubregionsOfAFailedRegionSubscribeToItsParentAndNotToTheEncoder) {
+  add_node("encoder-0", Role::Encoder);
+  const std::vector<std::string> regions = {"near", "near/a", "near/a/b", "near/a/c", "near/a/d"};
+  for (std::size_t index = 0; index < 2 * regions.size(); ++index)
+    add_node("relay-" + std::to_string(index), Role::Relay, regions[index / 2]);
+  for (const NodeRecord& node : membership.nodes) start_node(node.name);
+  network.run_for(3s);
+  for (const NodeRecord& relay : std::span(membership.nodes).subspan(5)) add_viewer(relay.name);
+  wait_until_stable();
+
+  for (const char* name : {"relay-2", "relay-3"}) kill_node(name);
+  network.run_for(4s);
+  EXPECT_EQ(encoders["encoder-0"]->get_status().stages.at(0).subscribers.size(), roots_per_region);
+  for (const auto& viewer : viewers) {
+    EXPECT_LT(viewer->compute_max_freeze_ms(), 1000);
+    EXPECT_GT(viewer->compute_mean_layer_count(), 3.5);
+  }
+}
+
 TEST_F(RelayBackboneTest, KeepsTheBestFallbackSubscribers) {
   start_cluster(1, 1);
   TestViewer& displaced = connect_peer("encoder-0", Role::Relay);

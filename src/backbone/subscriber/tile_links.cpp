@@ -39,9 +39,10 @@ void TileLinks::update_links(TimePoint now, SubscribeRequest request) {
     // An encoder whose registration has lapsed keeps its link.
     const auto candidate = candidates_.find(rank);
     if (candidate != candidates_.end() &&
-        (!encoder.link || encoder.link->get_candidate() != candidate->second))
+        (!encoder.link || encoder.link->get_candidate().address != candidate->second.address))
       encoder.link = std::make_unique<UpstreamLink>(now, transport_, candidate->second);
     if (!encoder.link) continue;
+    encoder.link->set_fallback_priority(request.fallback_priority);
     encoder.link->maintain_subscription(now, request);
     links_.push_back(encoder.link.get());
   }
