@@ -105,6 +105,8 @@ class ViewerClient : public ConnectionHandler {
   const std::vector<StageListEntry>& get_stages() const;
   // Returns the name of the relay that sends media, or an empty name.
   NodeName get_relay_name() const;
+  // For diagnostics.
+  const SessionPool& get_session_pool() const { return reconciler_.get_pool(); }
 
   void handle_connected(TimePoint now, ConnectionId id, const PeerInfo& peer) override;
   void handle_message(TimePoint now, ConnectionId id, ByteSpan message) override;

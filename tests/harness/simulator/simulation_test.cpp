@@ -26,6 +26,20 @@ TEST(Simulation, FaultsBeyondThePromisesShowInTheMetrics) {
   EXPECT_GE(metrics[Metric::ArchiveMismatchCount], 30);
 }
 
+TEST(Simulation, EachFrozenSecondIsRecordedWithItsCause) {
+  for (const auto& [role, cause] :
+       {std::pair("relay", FreezeCause::NoAnswer), std::pair("encoder", FreezeCause::NoSource)}) {
+    const SmallSimulation simulation(
+        "events = [{at_s = 3, kind = 'power_loss', select = 'all', role = '" + std::string(role) +
+        "'}]");
+    for (const ViewerRecord& viewer : simulation.record.viewers) {
+      ASSERT_EQ(viewer.freeze_samples.size(), 2U) << role;
+      EXPECT_NEAR(to_seconds(viewer.freeze_samples.back().frozen_duration), 2.2, 0.2) << role;
+      EXPECT_EQ(viewer.freeze_samples.back().cause, cause) << role;
+    }
+  }
+}
+
 // A frame that exceeds the budget is not displayed, so it would spoil its second.
 TEST(Simulation, ViewersPlayWithinTheirPointBudget) {
   const SmallSimulation simulation("cohorts = [{name = 'a', max_point_count = 3000}]");

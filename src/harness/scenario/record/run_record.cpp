@@ -10,7 +10,7 @@
 namespace voxcast {
 namespace {
 
-constexpr std::string_view record_signature = "voxcast run record 6";
+constexpr std::string_view record_signature = "voxcast run record 7";
 
 template <typename Value>
 concept Container = requires(Value value) { value.insert(value.end(), *value.begin()); };

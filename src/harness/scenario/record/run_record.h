@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "core/result.h"
@@ -24,6 +25,29 @@ struct SessionRecord {
   bool operator==(const SessionRecord&) const = default;
 };
 
+// Why a viewer displayed no frame for a second. The first cause that applies is recorded.
+enum class FreezeCause : std::uint8_t {
+  Refused,         // It has no primary relay, and was refused.
+  NoSession,       // It has no primary relay, and none has answered.
+  LateFrames,      // It decoded frames, but after their deadline.
+  NoAnswer,        // Nothing arrived.
+  SlowAnswers,     // The round trip to the primary is max_round_trip_time or more.
+  NoSource,        // The primary reports that it has no frames.
+  NoTimelyFrames,  // The primary has frames, but none arrived complete and in time.
+};
+constexpr FreezeCause get_max_value(FreezeCause) { return FreezeCause::NoTimelyFrames; }
+inline constexpr std::string_view freeze_cause_names[] = {
+    "refused",      "no_session", "late_frames",     "no_answer",
+    "slow_answers", "no_source",  "no_timely_frames"};
+
+struct FreezeSample {
+  RunTime time{};
+  Duration frozen_duration{};  // Since the last frame, or the join request.
+  FreezeCause cause = FreezeCause::Refused;
+  std::string state;  // Of the client and its sessions, as text.
+  bool operator==(const FreezeSample&) const = default;
+};
+
 struct ViewerRecord {
   int viewer_index = 0;
   std::vector<SessionRecord> sessions;
@@ -32,6 +56,7 @@ struct ViewerRecord {
   std::vector<std::uint32_t> received_sizes;  // Bytes on the link in each second of the run.
   bool is_in_invalid_part = false;            // Its load generator's own run was invalid.
   std::vector<Interval> seeks;  // From each request to its first frame, or to the leave.
+  std::vector<FreezeSample> freeze_samples = {};
   bool operator==(const ViewerRecord&) const = default;
 };
 

@@ -16,7 +16,7 @@ inline constexpr int exit_invalid_run = 3;
 
 // Evaluates the run and prints a summary. Unless report_path is empty, writes the JSON report there
 // and the HTML report beside it. Unless seconds_csv_path is empty, writes every viewer-second
-// there. Returns the exit status.
+// there, and the samples of freezes beside it. Returns the exit status.
 int report_run(const Plan& plan, const RunRecord& record, const QualityModel& quality,
                const std::string& report_path, const std::string& seconds_csv_path = {});
 

@@ -13,5 +13,7 @@ std::string format_html_report(const RunContext& context, const Evaluation& eval
 std::string format_summary(const RunContext& context, const Evaluation& evaluation);
 // One row for each viewer-second.
 std::string format_seconds_csv(const RunContext& context);
+// One row for each FreezeSample.
+std::string format_freezes_csv(const RunContext& context);
 
 }  // namespace voxcast

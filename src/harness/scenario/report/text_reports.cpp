@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 #include <iomanip>
 #include <sstream>
 
@@ -24,6 +25,20 @@ std::string format_group_line(std::string_view name, const GroupEvaluation& grou
     }
   }
   return line + "\n";
+}
+
+// Returns an empty string if no viewer has a FreezeSample.
+std::string format_freeze_line(const RunRecord& record) {
+  std::array<int, std::size(freeze_cause_names)> counts{};
+  for (const ViewerRecord& viewer : record.viewers) {
+    for (const FreezeSample& sample : viewer.freeze_samples)
+      ++counts[static_cast<std::size_t>(sample.cause)];
+  }
+  std::string line;
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    if (counts[index] > 0) line += fmt::format(" {}={}", freeze_cause_names[index], counts[index]);
+  }
+  return line.empty() ? line : "seconds without a frame:" + line + "\n";
 }
 
 // The columns from start_s on. Those that describe frames are empty in a second without any.
@@ -63,6 +78,7 @@ std::string format_summary(const RunContext& context, const Evaluation& evaluati
                     valid_parts->viewer_count, evaluation.viewer_count,
                     valid_parts->has_passed() ? "meet" : "fail");
   }
+  text += format_freeze_line(context.record);
   for (const std::string& name : context.record.exited_nodes) {
     text += fmt::format("{} exited by itself\n", name);
   }
@@ -71,6 +87,31 @@ std::string format_summary(const RunContext& context, const Evaluation& evaluati
   }
   return text + fmt::format("{}: {}\n", describe_run(context),
                             describe_outcome(context.record, evaluation));
+}
+
+std::string format_freezes_csv(const RunContext& context) {
+  std::ostringstream text;
+  text << "viewer_index,region,is_valid,time_s,frozen_ms,is_admitted,eviction_s,cause,state\n";
+  for (const ViewerRecord& viewer : context.record.viewers) {
+    const int region_index = context.plan.viewers[viewer.viewer_index].region_index;
+    for (const FreezeSample& sample : viewer.freeze_samples) {
+      const auto session = std::ranges::find_if(viewer.sessions, [&](const SessionRecord& entry) {
+        return sample.time <= entry.interval.end;
+      });
+      if (session == viewer.sessions.end()) continue;
+      text << viewer.viewer_index << ','
+           << std::quoted(context.plan.scenario.regions[region_index].name, '"', '"')
+           << fmt::format(",{:d},{:.3f},{},{:d},{},{},", !viewer.is_in_invalid_part,
+                          to_seconds(sample.time), sample.frozen_duration / 1ms,
+                          session->admission_time && *session->admission_time <= sample.time,
+                          session->eviction_time
+                              ? fmt::format("{:.3f}", to_seconds(*session->eviction_time))
+                              : "",
+                          freeze_cause_names[static_cast<int>(sample.cause)])
+           << std::quoted(sample.state, '"', '"') << '\n';
+    }
+  }
+  return std::move(text).str();
 }
 
 std::string format_seconds_csv(const RunContext& context) {

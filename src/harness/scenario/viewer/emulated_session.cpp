@@ -24,6 +24,7 @@ EmulatedSession::EmulatedSession(RunTime now, const Plan& plan, ViewerOptions op
       record_(record),
       clock_(viewer_.clock_offset, viewer_.clock_drift_ppm),
       client_(transport, std::move(options)),
+      freeze_sampler_(now, client_, record.freeze_samples),
       next_audio_tick_(now),
       stage_indices_{viewer_.get_stage_index(now)},
       audio_(now, has_audio_player(plan, record.viewer_index), record.audio_gaps),
@@ -37,11 +38,13 @@ EmulatedSession::EmulatedSession(RunTime now, const Plan& plan, ViewerOptions op
 
 void EmulatedSession::handle_connected(RunTime now, ConnectionId connection, const PeerInfo& peer) {
   advance_playback(now);
+  freeze_sampler_.record_connection();
   client_.handle_connected(clock_.get_local_time(now), connection, peer);
 }
 
 void EmulatedSession::handle_message(RunTime now, ConnectionId connection, ByteSpan message) {
   advance_playback(now);
+  freeze_sampler_.record_message(message);
   reference_checker_.handle_message(connection, message);
   eviction_detector_.handle_message(now, connection, message);
   client_.handle_message(clock_.get_local_time(now), connection, message);
@@ -64,6 +67,7 @@ void EmulatedSession::take_audio(RunTime now) {
 
 void EmulatedSession::handle_closed(RunTime now, ConnectionId connection, const Error& reason) {
   advance_playback(now);
+  freeze_sampler_.record_closure();
   reference_checker_.handle_closed(connection);
   eviction_detector_.handle_closed(now, connection);
   client_.handle_closed(clock_.get_local_time(now), connection, reason);
@@ -71,6 +75,7 @@ void EmulatedSession::handle_closed(RunTime now, ConnectionId connection, const 
 
 void EmulatedSession::handle_refused(RunTime now, ConnectionId connection, Duration retry_delay) {
   advance_playback(now);
+  freeze_sampler_.record_refused_handshake();
   client_.handle_refused(clock_.get_local_time(now), connection, retry_delay);
   record_admission(now);
 }
@@ -112,6 +117,7 @@ void EmulatedSession::seek_to(RunTime now, double position_fraction) {
 
 void EmulatedSession::resume_playback(RunTime now) {
   eviction_detector_.handle_resume(now);
+  freeze_sampler_.restart_interval(now);
   next_audio_tick_ = now;
   schedule_display_tick(now);
 }
@@ -144,6 +150,7 @@ void EmulatedSession::advance_playback(RunTime now) {
     }
     next_audio_tick_ += audio_decode_interval;
   }
+  freeze_sampler_.take_due_sample(now, clock_.get_local_time(now));
   update_head_pose(now);
 }
 
@@ -158,6 +165,7 @@ void EmulatedSession::display_frame(RunTime tick) {
   const TimePoint local_time = clock_.get_local_time(tick);
   const std::optional<ScheduledFrame> frame = gate_.select_frame(local_time);
   if (!frame) return;
+  freeze_sampler_.restart_interval(tick);
   if (std::exchange(displayed_seek_count_, frame->seek_count) != frame->seek_count &&
       !record_.seeks.empty())
     record_.seeks.back().end = std::min(record_.seeks.back().end, tick);

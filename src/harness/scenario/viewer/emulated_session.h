@@ -7,6 +7,7 @@
 #include "harness/scenario/plan/view_path.h"
 #include "harness/scenario/record/run_record.h"
 #include "harness/scenario/viewer/audio_meter.h"
+#include "harness/scenario/viewer/freeze_sampler.h"
 #include "harness/scenario/viewer/viewer_environment.h"
 
 namespace voxcast {
@@ -59,6 +60,7 @@ class EmulatedSession {
   ViewerRecord& record_;
   LocalClock clock_;
   ViewerClient client_;
+  FreezeSampler freeze_sampler_;
   std::optional<RunningDecode> decode_;
   RunTime next_display_tick_ = infinite_run_time;
   RunTime next_audio_tick_;

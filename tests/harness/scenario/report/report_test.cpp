@@ -83,5 +83,15 @@ TEST(Report, CsvCountsFramesWithOnlyTheBaseLayer) {
   EXPECT_THAT(csv, testing::ContainsRegex(",relay-1,0\n0,[^\n]*,3.000,[^\n]*,relay-1,2\n"));
 }
 
+TEST(Report, FreezesCsvHasTheCauseAndTheEviction) {
+  IdealRun run;
+  run.record.viewers[0].sessions[0].eviction_time = 3500ms;
+  run.record.viewers[0].freeze_samples = {{4s, 1200ms, FreezeCause::Refused, "full, \"a\""}};
+  const TemporaryDirectory directory;
+  report_run(run.plan, run.record, run.quality, "", directory / "r.csv");
+  EXPECT_THAT(*read_text_file(directory / "r.freezes.csv"),
+              testing::EndsWith(",1,4.000,1200,1,3.500,refused,\"full, \"\"a\"\"\"\n"));
+}
+
 }  // namespace
 }  // namespace voxcast
