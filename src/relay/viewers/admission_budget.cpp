@@ -167,10 +167,10 @@ double AdmissionBudget::get_egress_share_mbps(std::span<const ReservationId> ids
   if (rate_kbps >= reserved_kbps_) return options_.egress_mbps;
   const double reserved_mbps =
       std::min(static_cast<double>(reserved_kbps_) / 1000, options_.egress_mbps);
-  const double session_fraction = std::min(
-      static_cast<double>(ids.size()) / static_cast<double>(reservations_by_id_.size()), 1.0);
+  const double viewer_fraction =
+      std::min(static_cast<double>(ids.size()) / static_cast<double>(viewer_count_), 1.0);
   return reserved_mbps * static_cast<double>(rate_kbps) / static_cast<double>(reserved_kbps_) +
-         (options_.egress_mbps - reserved_mbps) * session_fraction;
+         (options_.egress_mbps - reserved_mbps) * viewer_fraction;
 }
 
 bool AdmissionBudget::has_free_slot() const {

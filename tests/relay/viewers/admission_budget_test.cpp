@@ -152,5 +152,19 @@ TEST(AdmissionBudget, ThreadsShareTheUnreservedEgressByViewerCount) {
   EXPECT_NEAR(budget.get_egress_share_mbps(std::span(ids).first(1)), 0.25 + (18 - 8.25) / 2, 0.01);
 }
 
+TEST(AdmissionBudget, StandbysTakeNoPartOfTheEgress) {
+  AdmissionBudget budget({.egress_mbps = 100});
+  std::vector<ReservationId> ids;
+  for (std::uint64_t viewer_id = 1; viewer_id <= 12; ++viewer_id) {
+    AdmissionRequest request = make_request(viewer_id);
+    request.is_standby = viewer_id > 4;
+    const AdmissionDecision decision = budget.reserve_session(request);
+    ASSERT_EQ(decision.result, request.is_standby ? JoinResult::Standby : JoinResult::Admitted);
+    if (!request.is_standby) ids.push_back(decision.reservation_id);
+  }
+  EXPECT_DOUBLE_EQ(budget.get_egress_share_mbps(std::span(ids).first(1)), 25);
+  EXPECT_DOUBLE_EQ(budget.get_egress_share_mbps(std::span(ids).subspan(1)), 75);
+}
+
 }  // namespace
 }  // namespace voxcast
