@@ -13,7 +13,7 @@ constexpr int max_event_count = 1024;
 // Holds a frame for each viewer of a socket.
 constexpr int kernel_buffer_size = 64 << 20;
 // The kernel dates packets on the wall clock. A longer wait means that this clock was stepped.
-constexpr Duration max_plausible_wait = 1s;
+constexpr Duration max_plausible_wait = 10s;
 
 }  // namespace
 
@@ -69,20 +69,25 @@ std::uint64_t SocketGroup::get_drop_count() const {
 void SocketGroup::receive_runs(const Receiver& receiver) {
   std::array<epoll_event, max_event_count> events;
   const int event_count = ::epoll_wait(epoll_.get(), events.data(), max_event_count, 0);
-  for (int index = 0; index < event_count; ++index) drain_socket(events[index].data.u32, receiver);
+  const TimePoint start_time = get_monotonic_time();
+  for (int index = 0; index < event_count; ++index)
+    drain_socket(events[index].data.u32, start_time, receiver);
 }
 
-void SocketGroup::drain_socket(SocketIndex socket_index, const Receiver& receiver) {
+void SocketGroup::drain_socket(SocketIndex socket_index, TimePoint end_time,
+                               const Receiver& receiver) {
   std::span<const DatagramRun> runs;
+  TimePoint last_arrival_time;
   do {
     runs = receive_batch_.receive_runs(sockets_[socket_index].get());
     const auto wall_time = std::chrono::floor<Duration>(std::chrono::system_clock::now());
     const TimePoint now = get_monotonic_time();
     for (const DatagramRun& run : runs) {
       const Duration wait = wall_time - run.kernel_timestamp;
-      receiver(socket_index, wait > 0us && wait < max_plausible_wait ? now - wait : now, run);
+      last_arrival_time = wait > 0us && wait < max_plausible_wait ? now - wait : now;
+      receiver(socket_index, last_arrival_time, run);
     }
-  } while (runs.size() == ReceiveBatch::max_run_count);
+  } while (runs.size() == ReceiveBatch::max_run_count && last_arrival_time <= end_time);
 }
 
 void SocketGroup::send_run(SocketIndex socket_index, const DatagramRun& run) {

@@ -31,7 +31,8 @@ class SocketGroup {
   // Returns the runs that the kernel dropped because a receive buffer was full.
   std::uint64_t get_drop_count() const;
 
-  // Passes everything that has arrived to receiver, without blocking.
+  // Passes everything that arrived before the call to receiver, without blocking. It returns even
+  // if datagrams arrive faster than receiver handles them.
   void receive_runs(const Receiver& receiver);
 
   // Whatever the kernel refuses to send is lost, as on a network.
@@ -42,7 +43,7 @@ class SocketGroup {
   void flush_output();
 
  private:
-  void drain_socket(SocketIndex socket_index, const Receiver& receiver);
+  void drain_socket(SocketIndex socket_index, TimePoint end_time, const Receiver& receiver);
 
   FileDescriptor epoll_;
   std::vector<FileDescriptor> sockets_;

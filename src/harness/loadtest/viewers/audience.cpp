@@ -69,9 +69,14 @@ class LinkGroup {
   }
 
   void advance_to(RunTime now) {
+    const AudienceContext& audience = context_.audience;
+    RunTime uplink_time = now;
     context_.sockets.receive_runs(
-        [this](int viewer_index, TimePoint send_time, const DatagramRun& run) {
-          dispatch_run(viewer_index, send_time - context_.audience.time_zero, run);
+        [&](int viewer_index, TimePoint send_time, const DatagramRun& run) {
+          dispatch_run(viewer_index, send_time - audience.time_zero, run);
+          // Otherwise a backlog of the thread would be an outage of every viewer's uplink.
+          const RunTime time = get_monotonic_time() - audience.time_zero;
+          if (time >= uplink_time + audience.tick_interval) send_due_packets(uplink_time = time);
         });
     for (std::size_t index = 0; index < next_times_.size(); ++index) {
       if (next_times_[index] <= now) next_times_[index] = links_[index].advance_to(now);

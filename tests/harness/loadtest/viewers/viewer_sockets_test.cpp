@@ -34,6 +34,25 @@ TEST_F(ViewerSocketsTest, ViewersOfOneSocketHaveDifferentAddresses) {
   EXPECT_NE(get_endpoint_seen_by_relay(first).ip, get_endpoint_seen_by_relay(second).ip);
 }
 
+TEST_F(ViewerSocketsTest, ReceivingEndsAlthoughDatagramsKeepArriving) {
+  const SocketAddress address = get_endpoint_seen_by_relay(*sockets_.bind_viewer(0, {}));
+  const auto send_datagram = [&] {
+    relay_.queue_datagram(0, INADDR_ANY, address, as_byte_span("media"));
+    relay_.flush_output();
+  };
+  constexpr std::size_t backlog_count = ReceiveBatch::max_run_count;
+  constexpr std::size_t max_count = 100 * backlog_count;
+  for (std::size_t index = 0; index < backlog_count; ++index) send_datagram();
+  std::size_t received_count = 0;
+  while (received_count == 0 && get_monotonic_time() < deadline_) {
+    sockets_.receive_runs([&](int, TimePoint, const DatagramRun&) {
+      if (++received_count < max_count) send_datagram();
+    });
+  }
+  EXPECT_GT(received_count, 0U);
+  EXPECT_LE(received_count, 3 * backlog_count);
+}
+
 TEST_F(ViewerSocketsTest, AddressChangeMakesTheOldPortUnreachable) {
   const ViewerSockets::Binding old_binding = *sockets_.bind_viewer(5, {});
   relay_.queue_datagram(0, INADDR_ANY, get_endpoint_seen_by_relay(old_binding),
