@@ -230,6 +230,21 @@ Result<std::vector<ReplayRange>> ArchiveReader::resolve_selection(
     if (selection.stage && selection.at_us) break;
   }
   if (!ranges.empty()) return ranges;
+  if (selection.show_id && !selection.at_us) {
+    // `voxcast report` identifies a show by the second of its stage command, and the recording
+    // can start in a later second.
+    const auto next_show = std::ranges::find_if(*shows, [&](const Show& show) {
+      return selection.stage.value_or(show.stage) == show.stage &&
+             show.first_interval_index > *selection.show_id;
+    });
+    if (next_show != shows->end()) {
+      return make_error(
+          ErrorCode::NotFound,
+          fmt::format("no recording starts in second {}; the next one of stage {} is --show {}",
+                      *selection.show_id, quote_text(next_show->stage),
+                      next_show->first_interval_index));
+    }
+  }
   return make_error(ErrorCode::NotFound,
                     fmt::format("none of the archive's {} shows matches; see `voxcast replay list`",
                                 shows->size()));

@@ -273,6 +273,16 @@ TEST_F(ArchiveReaderTest, ACaptureTimeSelectsNoOtherShowThanTheNamedOne) {
   EXPECT_FALSE(reader.resolve_selection({.stage = stage, .show_id = 12, .at_us = 1'000'000}));
 }
 
+TEST_F(ArchiveReaderTest, TheErrorForAShowIdBeforeARecordingNamesThatRecording) {
+  clock.advance_by(2s);
+  record_seconds(2);
+  const IntervalIndex show_id = list_shows()->at(0).first_interval_index;
+  ASSERT_GT(show_id, 0U);
+  const auto ranges = make_reader().resolve_selection({.show_id = show_id - 1});
+  ASSERT_FALSE(ranges);
+  EXPECT_THAT(ranges.error().message, HasSubstr(fmt::format("is --show {}", show_id)));
+}
+
 TEST_F(ArchiveReaderTest, ASecondWithoutAnyCopyIsAGapOfTheExport) {
   record_seconds(3);
   for (Node& node : nodes) remove_segment_files(node, 1);

@@ -29,6 +29,9 @@ function installExample() {
     symlinkSync(resolve("node_modules", name), join(siteDirectory, "node_modules", name));
   }
   copyFileSync("../examples/web/index.html", join(siteDirectory, "index.html"));
+  const releasePath = "../tests/system/releases/d6630fb3-sdk.tar.xz";
+  const releasedPage = execFileSync("tar", ["-xOf", releasePath, "examples/web/index.html"]);
+  writeFileSync(join(siteDirectory, "released.html"), releasedPage);
 }
 
 function getShowOptions() {
@@ -52,17 +55,23 @@ test.beforeAll(async () => {
 });
 test.afterAll(() => Promise.all([site.close(), cluster.stopNodes()]));
 
-test("the example shows a moving picture with sound on another origin", async ({ page }) => {
-  await installSoundMeter(page);
-  await page.goto(`${site.resolvedUrls?.local[0]}#${new URLSearchParams(getShowOptions())}`);
-  await expect(page.locator("output")).toHaveText("playing");
-  const firstPicture = await page.locator("canvas").screenshot();
-  await expect
-    .poll(async () => firstPicture.equals(await page.locator("canvas").screenshot()))
-    .toBe(false);
-  await page.getByRole("button", { name: "Sound" }).click();
-  await expectSound(page);
-});
+for (const [subject, fileName] of [
+  ["the example", "index.html"],
+  ["the example of release 0.2.0", "released.html"],
+] as const) {
+  test(`${subject} shows a moving picture with sound on another origin`, async ({ page }) => {
+    await installSoundMeter(page);
+    const fragment = new URLSearchParams(getShowOptions());
+    await page.goto(`${site.resolvedUrls?.local[0]}${fileName}#${fragment}`);
+    await expect(page.locator("output")).toHaveText("playing");
+    const firstPicture = await page.locator("canvas").screenshot();
+    await expect
+      .poll(async () => firstPicture.equals(await page.locator("canvas").screenshot()))
+      .toBe(false);
+    await page.getByRole("button", { name: "Sound" }).click();
+    await expectSound(page);
+  });
+}
 
 /** Opens the example with its player and the latest point count as global variables. */
 async function openProbedExample(page: Page, extraOptions = "") {
@@ -177,22 +186,48 @@ test("a player that is loaded from a third origin leaves on dispose()", async ({
   await expect.poll(() => page.workers().length).toBe(0);
 });
 
+/** Returns the compiler's errors for `source`, a TypeScript module of the site. */
+function checkTypes(source: string) {
+  writeFileSync(join(siteDirectory, "check.ts"), source);
+  const options = "--strict --noEmit --target es2022 --module preserve --types webxr check.ts";
+  return spawnSync(resolve("node_modules/.bin/tsc"), options.split(" "), {
+    cwd: siteDirectory,
+    encoding: "utf8",
+  }).stdout;
+}
+
 test("the package's types accept correct code and reject a misspelled state", () => {
-  const checkTypes = (state: string) => {
-    writeFileSync(
-      join(siteDirectory, "check.ts"),
+  const checkState = (state: string) =>
+    checkTypes(
       `import { Scene } from "three";
        import { joinShow } from "voxcast-player";
        const player = await joinShow({ url: "https://example.com", ticket: "" });
        new Scene().add(player);
        player.addEventListener("statechange", ({ status }) => status.state === "${state}");`,
     );
-    const options = "--strict --noEmit --target es2022 --module preserve --types webxr check.ts";
-    return spawnSync(resolve("node_modules/.bin/tsc"), options.split(" "), {
-      cwd: siteDirectory,
-      encoding: "utf8",
-    }).stdout;
-  };
-  expect(checkTypes("playing")).toBe("");
-  expect(checkTypes("plaing")).toContain("have no overlap");
+  expect(checkState("playing")).toBe("");
+  expect(checkState("plaing")).toContain("have no overlap");
+});
+
+test("the types accept every name that release 0.2.0 documented", () => {
+  const source = `import { Box3, PerspectiveCamera, WebGLRenderer } from "three";
+    import { joinShow, PlayerError, type PlayerErrorCause, type ViewerState } from "voxcast-player";
+    const player = await joinShow({ url: "", ticket: "", stage: "main", hasReflection: true });
+    player.update(new WebGLRenderer(), new PerspectiveCamera()) satisfies boolean;
+    player.setVolume(1);
+    player.switchStage("main");
+    player.setBandwidthLimit(0);
+    player.setMaxPointCount("auto");
+    player.setMaxPointCount(0);
+    player.computeBounds() satisfies Box3;
+    player.addEventListener("statechange", ({ status }) =>
+      [status.state, status.stage, status.stageState, status.stages, status.lastError]);
+    player.addEventListener("status", ({ status }) => status.state);
+    player.addEventListener("frame", ({ frame }) =>
+      [frame.captureTimeMs, frame.ageMs, frame.layerCount, frame.pointCount] satisfies number[]);
+    player.addEventListener("error", ({ error }) => error instanceof PlayerError && error.cause);
+    player.dispose();
+    ["connecting", "playing", "full", "interrupted", "off_air", "ended", "denied"] satisfies ViewerState[];
+    ["download", "unsupported", "internal"] satisfies PlayerErrorCause[];`;
+  expect(checkTypes(source)).toBe("");
 });
