@@ -128,6 +128,11 @@ TEST_F(PcmPipeTest, FeedThatIsCutBetweenTwoSamplesAndRestartsKeepsItsChannels) {
   unwritten_.clear();
   const std::vector<AudioBlock> blocks = run_blocks(10, 1);
   ASSERT_FALSE(blocks.empty());
+  // The sound must be intact apart from the swap.
+  AudioBlock swapped_block = blocks.back();
+  for (std::size_t index = 0; index < swapped_block.size(); index += 2)
+    std::swap(swapped_block[index], swapped_block[index + 1]);
+  expect_current_tone(swapped_block);
   VOXCAST_EXPECT_FAILURE("CLIENT-8", [&] { expect_current_tone(blocks.back()); });
 }
 
@@ -199,6 +204,8 @@ TEST_F(PcmPipeTest, RealTimeWriterWithJitterIsCurrentAfterAnInitialBacklog) {
 TEST_F(PcmPipeTest, RealTimeWriterIsCurrentAfterAnInitialBurst) {
   generate_blocks(250);
   const AudioBlock block = run_blocks(400, 1).back();
+  EXPECT_NEAR(measure_signal(block).rms, tone_rms, 0.03);
+  EXPECT_LE(get_lag_block_count(block), 253);
   VOXCAST_EXPECT_FAILURE("T10-2", [&] { expect_current_tone(block); });
 }
 

@@ -278,6 +278,7 @@ TEST_F(TimebaseTest, RigThatRestartsDuringADelayAgreesWithTheOthers) {
   start_node("rig-0");
   run_for(5s);
   const double spread_ms = compute_spread_ms();
+  EXPECT_LT(spread_ms, 55);
   VOXCAST_EXPECT_FAILURE("T15-3", [&] { EXPECT_LT(spread_ms, 16); });
 }
 
@@ -352,6 +353,7 @@ TEST_F(TimebaseTest, DelayThatBecomesOneWayAtAnEqualRoundTripMovesNoClock) {
   };
   run_for(20s);
   const double spread_ms = compute_spread_ms();
+  EXPECT_LT(spread_ms, 65);
   VOXCAST_EXPECT_FAILURE("T16-7", [&] { EXPECT_LT(spread_ms, 6); });
 }
 
@@ -370,6 +372,7 @@ TEST_F(TimebaseTest, RigsThatStartDuringADelayAgreeAfterItEnds) {
   run_for(40s);
   network.get_delay = VirtualNetwork::get_region_delay;
   const double spread_ms = compute_spread_ms();
+  EXPECT_LT(spread_ms, 65);
   VOXCAST_EXPECT_FAILURE("T24-2", [&] { EXPECT_LT(spread_ms, 6); });
 }
 
@@ -606,6 +609,8 @@ TEST_F(TimebaseTest, TwoWrongWallClocksInsideAPartitionDoNotMoveTheCluster) {
   run_for(6s);
   network.heal_partitions();
   run_for(6s);
+  EXPECT_GT(compute_wall_clock_lead_ms("rig-0"), -100);
+  EXPECT_LT(compute_wall_clock_lead_ms("rig-0"), to_milliseconds(1h) + 100);
   VOXCAST_EXPECT_FAILURE("W4", [&] { EXPECT_NEAR(compute_wall_clock_lead_ms("rig-0"), 0, 100); });
 }
 

@@ -141,6 +141,7 @@ TEST(ImageSourceTest, ScalesALargeRecordingToFitEveryFrame) {
   const Result<StagePlacement> placement = place_recording(6000, load_points, options);
   ASSERT_TRUE(placement);
   const double height_m = placement->transform_position(1, {0, 1800, 0});
+  EXPECT_LT(height_m, 3.4);
   VOXCAST_EXPECT_FAILURE("T20-5", [&] { EXPECT_LE(height_m, options.volume_m[2]); });
 }
 

@@ -580,6 +580,7 @@ TEST_F(SupplementTest, TheReportHasTheLayersOfACutOffPrimary) {
   report_without_primary();
   reconnect_primary();
   const Segment reported = read_segment(list_segments()->at(0));
+  EXPECT_GE(std::ssize(reported.frames.at(0)), 1);
   VOXCAST_EXPECT_FAILURE(
       "L5", [&] { EXPECT_EQ(std::ssize(reported.frames.at(0)), primary.layer_count); });
 }

@@ -346,6 +346,7 @@ TEST(BrowserWebSocketTest, ReachesAHealthyRelayThatSharesItsAddressWithPausedOne
       max_freeze = std::max(max_freeze, cluster.measure_freeze(4s));
     }
   }
+  EXPECT_LE(to_milliseconds(max_freeze), 4500);
   VOXCAST_EXPECT_FAILURE("T20-4", [&] { EXPECT_LE(to_milliseconds(max_freeze), 2000); });
 }
 

@@ -71,6 +71,7 @@ TEST(StageLog, OnlyTheAuthorRepeatsALiveCommandAndOnlyOverEarlierCommands) {
 TEST(StageLog, ALiveCommandOutranksACopyFromAControlNodeWhoseClockWasAhead) {
   const StageRecord stage =
       restore_copy(make_stage({{20s, Live}}, WallClock), make_stage({{1h, Hold}}));
+  EXPECT_TRUE(stage.state == Live || stage.state == Hold);
   VOXCAST_EXPECT_FAILURE("T9-8", [&] { EXPECT_EQ(stage.state, Live); });
 }
 

@@ -49,6 +49,8 @@ TEST(ArchiveOutage, SlowUplinkOutageAfterATakeoverByAThirdEncoderLosesNoFrame) {
 TEST(ArchiveOutage, SlowCrashOfEveryEncoderLosesNoCapture) {
   const SmallSimulation simulation(
       "events = [{at_s = 2, duration_s = 2, role = 'encoder', select = 'all', kind = 'crash'}]", 8);
+  // The encoders are down for a quarter of the run.
+  EXPECT_GE(simulation.get_metrics()[Metric::ArchivedFrameFraction], 0.7);
   VOXCAST_EXPECT_FAILURE(
       "L4", [&] { EXPECT_EQ(simulation.get_metrics()[Metric::ArchivedFrameFraction], 1); });
 }
@@ -64,6 +66,8 @@ TEST(ArchiveOutage, SlowOutageOfEveryEncoderLosesNoWholeSecond) {
     const Evaluation evaluation =
         evaluate_run(RunContext(simulation.plan, simulation.record, simulation.catalog));
     ASSERT_EQ(evaluation.audience.metrics[Metric::ArchiveMismatchCount], 0) << fault;
+    // The fault lasts a sixth of the run.
+    EXPECT_GE(evaluation.audience.metrics[Metric::ArchivedFrameFraction], 0.8) << fault;
     fractions.push_back(evaluation.criteria.at(0).value);
   }
   VOXCAST_EXPECT_FAILURE("L4", [&] {
@@ -77,6 +81,7 @@ TEST(ArchiveOutage, SlowCpuStarvationOfEveryEncoderLosesNoCapture) {
       "multiplier = 0.05}]",
       8);
   EXPECT_EQ(simulation.get_metrics()[Metric::ArchiveMismatchCount], 0);
+  EXPECT_GE(simulation.get_metrics()[Metric::ArchivedFrameFraction], 0.8);
   VOXCAST_EXPECT_FAILURE(
       "H4", [&] { EXPECT_GE(simulation.get_metrics()[Metric::ArchivedFrameFraction], 0.99); });
 }

@@ -101,6 +101,7 @@ TEST_F(EnrolledRelayTest, ARestartWithSilentControlNodesTakesUnderTwoSeconds) {
   const TimePoint start_time = get_monotonic_time();
   ASSERT_EQ(run_relay(Answer::None, Answer::None), ErrorCode::Conflict);
   const double duration_s = to_seconds(get_monotonic_time() - start_time);
+  EXPECT_LT(duration_s, 4);
   VOXCAST_EXPECT_FAILURE("T28-2", [&] { EXPECT_LT(duration_s, 2); });
 }
 
@@ -110,6 +111,7 @@ TEST_F(EnrolledRelayTest, ARestartNeedsNoLookupToFindTheRelaysOwnAddress) {
   ASSERT_EQ(run_relay(Answer::Certificate, Answer::None), ErrorCode::Conflict);
   options_.control_addresses = {{"control..test", 1}};
   const ErrorCode code = run_relay(Answer::None, Answer::None);
+  EXPECT_TRUE(code == ErrorCode::Conflict || code == ErrorCode::Unavailable);
   VOXCAST_EXPECT_FAILURE("T19-4", [&] { EXPECT_EQ(code, ErrorCode::Conflict); });
 }
 

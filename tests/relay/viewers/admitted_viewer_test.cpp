@@ -448,6 +448,7 @@ TEST_F(AdmittedViewerTest, ARelayThatRestartsInAPartitionResellsNothing) {
   start_node("relay-0");
   network.run_for(5s);
   const int admitted_count = fill_relay("relay-0");
+  EXPECT_LE(admitted_count, 3);
   VOXCAST_EXPECT_FAILURE("SLOT-1", [&] { EXPECT_EQ(admitted_count, 0); });
 }
 
