@@ -15,7 +15,8 @@ install(FILES completion.bash RENAME voxcast
 install(FILES 60-voxcast.conf DESTINATION lib/sysctl.d)
 install(FILES modules.conf RENAME voxcast.conf DESTINATION lib/modules-load.d)
 install(DIRECTORY prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/voxcast)
-install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ../README.md ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY ../docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Voxcast maintainers")

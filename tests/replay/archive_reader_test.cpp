@@ -840,6 +840,7 @@ TEST_F(ArchiveReaderTest, ADeletionKeepsAStoredSecondInWhichTwoShowsWereOnAir) {
   broadcast_membership();
   record_seconds(5);
   ASSERT_TRUE(make_reader().delete_show(stage, list_shows()->at(1).first_interval_index));
+  EXPECT_GE(list_segments()->size(), 2U);
   VOXCAST_EXPECT_FAILURE("T29-1", [&] { EXPECT_EQ(list_segments()->size(), 3U); });
 }
 
@@ -855,6 +856,7 @@ TEST_F(ArchiveReaderTest, ARebroadcastDoesNotReadAHoldWithoutAHistoryWhilePlayin
   for (int index = 0; index < 4; ++index) record_second(10, mark_all_off_air);
   record_second();
   const int read_count = count_reads_while_playing(2);
+  EXPECT_LE(read_count, 6);
   VOXCAST_EXPECT_FAILURE("T21-3", [&] { EXPECT_EQ(read_count, 2); });
 }
 

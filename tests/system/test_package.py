@@ -48,6 +48,11 @@ def test_contains_the_viewer_library_the_binding_and_the_examples(installation):
         assert (installation / "share/voxcast" / path).is_file()
 
 
+def test_contains_the_manual_and_the_upgrade_steps(installation):
+    for path in ["README.md", "CHANGELOG.md", "docs/runbook.md", "docs/images/viewer.png"]:
+        assert (installation / "share/doc/voxcast" / path).is_file()
+
+
 @pytest.mark.parametrize(
     "words, expected",
     [("rep", ["replay", "report"]), ("stage re", ["rehearsal", "remove"]), ("replay export --ou", ["--output"])],
