@@ -11,9 +11,11 @@
 #include "harness/loadtest/run_directory.h"
 #include "harness/loadtest/viewers/audience.h"
 #include "harness/scenario/file/scenario_file.h"
+#include "harness/scenario/quality/frame_measurement.h"
 #include "node/provisioning.h"
 #include "runtime/clock.h"
 #include "runtime/file.h"
+#include "tiled_source.h"
 
 namespace voxcast {
 namespace {
@@ -32,6 +34,7 @@ struct BenchmarkOptions {
   double duration_s = 4;
   int viewer_count = 225;
   int thread_count = 1;
+  int tile_count = 0;
 };
 
 template <typename Value>
@@ -83,8 +86,7 @@ void print_playback(const RunRecord& record, double viewer_seconds) {
     for (const DisplayRecord& frame : viewer.frames.decode_records()) {
       if (frame.display_time < warmup_duration) continue;
       ++frame_count;
-      const auto top = std::find_if(frame.slices.rbegin(), frame.slices.rend(), std::identity());
-      layer_count += static_cast<double>(frame.slices.rend() - top);
+      layer_count += count_decoded_layers(frame);
     }
   }
   fmt::print(
@@ -120,16 +122,28 @@ void run_benchmark(const BenchmarkOptions& options) {
                                 .max_viewer_count = 4 * plan.viewers.size()},
                   .thread_count = options.thread_count});
 
-  const auto frames = encode_frames(plan, membership.stages.front(), options.scene_time_s);
+  const StageRecord& stage = membership.stages.front();
+  const auto frames =
+      options.tile_count == 0
+          ? encode_frames(plan, stage, options.scene_time_s)
+          : encode_tiled_frames(SceneGenerator(plan.stages.front().scene), stage,
+                                options.scene_time_s, looped_frame_count, options.tile_count);
   const NodeDirectory nodes = get_value(NodeDirectory::create(plan, config, false));
   NetworkState network_state(plan);
   const auto audience = get_value(Audience::create(config, nodes, network_state, {}));
   EventLoop loop;
   const auto network =
       get_value(Network::create(loop, {credentials.front(), membership.nodes.front().address}));
-  FrameSource source(loop, *network, membership, layer_interval,
-                     [&](FrameNumber number) { return frames[number % frames.size()]; });
-  source.start_audio(audio_bitrate_bps / 8 / (1s / audio_packet_duration));
+  constexpr std::size_t audio_payload_size = audio_bitrate_bps / 8 / (1s / audio_packet_duration);
+  std::optional<FrameSource> source;
+  std::optional<TiledSource> tiled_source;
+  if (options.tile_count == 0) {
+    source.emplace(loop, *network, membership, layer_interval,
+                   [&](FrameNumber number) { return frames[number % frames.size()]; });
+    source->start_audio(audio_payload_size);
+  } else {
+    tiled_source.emplace(loop, *network, membership, frames, audio_payload_size);
+  }
 
   audience->start_viewers(get_monotonic_time() + startup_duration);
   loop.run_for(startup_duration + warmup_duration);
@@ -159,6 +173,8 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--viewers", options.viewer_count)->check(CLI::Range(1, 10000));
   app.add_option("--threads", options.thread_count, "The relay's thread_count")
       ->check(CLI::Range(1, 64));
+  app.add_option("--tiles", options.tile_count, "Divides the stage into this many tiles")
+      ->check(CLI::Range(0, voxcast::max_tile_count - 1));
   CLI11_PARSE(app, argument_count, arguments);
   voxcast::run_benchmark(options);
 } catch (const std::exception& exception) {
