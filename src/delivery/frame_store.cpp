@@ -145,6 +145,7 @@ std::uint64_t FrameStore::find_or_add_frame(TimePoint now, Duration age,
                      .tile_id = layer.tile_id});
   frame_interval_.add_frame(frame_id.capture_time);
   collect_tiles(now, frames_.back());
+  if (!tile_stores_.empty()) check_tile_completion(frames_.get_end_index() - 1, nullptr);
   return frames_.get_end_index() - 1;
 }
 
@@ -168,7 +169,29 @@ void FrameStore::attach_tile(const StoredFrame& tile, const SharedLayer& layer) 
     } else if (frame.tiles.size() < max_tile_count) {
       frame.tiles.push_back(tile);
     }
+    check_tile_completion(index, &tile);
   }
+}
+
+// A relay may subscribe to fewer layers than a tile has, so the previous frame's count suffices.
+void FrameStore::check_tile_completion(std::uint64_t frame_index, const StoredFrame* changed_tile) {
+  if (!frames_.contains(frame_index - 1)) return;
+  const std::vector<StoredFrame>& previous_tiles = frames_[frame_index - 1].tiles;
+  const auto count_missing_layers = [&](const StoredFrame& tile) {
+    if (tile.prefix_layer_count == 0) return max_layer_count;
+    const auto previous = std::ranges::find(previous_tiles, tile.tile_id, &StoredFrame::tile_id);
+    const bool is_known = previous != previous_tiles.end() && previous->prefix_layer_count > 1;
+    return std::min<int>(tile.layers[0]->layer_count,
+                         is_known ? previous->prefix_layer_count : max_layer_count) -
+           tile.prefix_layer_count;
+  };
+  if (changed_tile != nullptr && count_missing_layers(*changed_tile) != 0) return;
+  StoredFrame& frame = frames_[frame_index];
+  const auto finished_count = std::ranges::count_if(
+      frame.tiles, [&](const StoredFrame& tile) { return count_missing_layers(tile) <= 0; });
+  if (finished_count < std::max<std::ptrdiff_t>(std::ssize(previous_tiles), 1)) return;
+  frame.has_expected_tiles = true;
+  ++tile_completion_count_;
 }
 
 // Adds the tiles that arrived before frame, and frees those of encoders that have stopped.

@@ -32,6 +32,8 @@ struct StoredFrame {
   // The tiles that were captured within half a frame interval of this frame, in order of arrival.
   // An element keeps its index. Two streams may have the same tile_id, or overlapping boxes.
   std::vector<StoredFrame> tiles = {};
+  // It has as many finished tiles as the previous frame has tiles, so probably no more will come.
+  bool has_expected_tiles = false;
 
   std::span<const SharedLayer> get_prefix() const {
     return std::span(layers).first(prefix_layer_count);
@@ -73,6 +75,8 @@ class FrameStore {
   const RingBuffer<StoredFrame>& get_frames() const { return frames_; }
   const RingBuffer<LayerArrival>& get_layer_arrivals() const { return layer_arrivals_; }
   const RingBuffer<StoredAudio>& get_audio() const { return audio_; }
+  // Counts the additions that have finished a tile of a frame with has_expected_tiles, or set that.
+  std::uint64_t get_tile_completion_count() const { return tile_completion_count_; }
   // Returns null until a layer of that tile has been added. The result lives as long as this store.
   const FrameStore* find_tile_store(TileId tile_id) const {
     return tile_id < tile_stores_.size() ? tile_stores_[tile_id].get() : nullptr;
@@ -107,6 +111,7 @@ class FrameStore {
   std::uint64_t find_or_add_frame(TimePoint now, Duration age, const EncodedLayer& layer);
   bool is_same_capture(const StoredFrame& frame, const StoredFrame& tile) const;
   void attach_tile(const StoredFrame& tile, const SharedLayer& layer);
+  void check_tile_completion(std::uint64_t frame_index, const StoredFrame* changed_tile);
   void collect_tiles(TimePoint now, StoredFrame& frame);
 
   RingBuffer<StoredFrame> frames_;  // In order of first arrival.
@@ -115,6 +120,7 @@ class FrameStore {
   std::vector<std::unique_ptr<FrameStore>> tile_stores_;  // By tile id.
   FrameIntervalEstimator frame_interval_;
   Duration clock_error_{};
+  std::uint64_t tile_completion_count_ = 0;
   mutable BlockCache block_cache_;
   mutable std::unique_ptr<SliceOffer> slice_offer_;  // Null until a viewer needs it.
   mutable std::unique_ptr<TileOffer> tile_offer_;    // Likewise.

@@ -13,6 +13,9 @@ namespace voxcast {
 // Audio reaches a relay well before the frame captured with it, so toward a viewer it can wait for
 // the next base layer and needs no packet of its own.
 inline constexpr Duration max_viewer_audio_wait = 40ms;
+// As MediaSender::get_awaited_layer_count(): a change of FrameStore::get_tile_completion_count()
+// needs a call too, and no layer of the base stream does.
+inline constexpr int all_tiles_layer_count = max_layer_count + 1;
 
 enum class SenderMode : std::uint8_t {
   Viewer,    // One form of the units that the viewer's link and decoder can take in time.

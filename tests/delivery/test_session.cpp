@@ -80,9 +80,11 @@ TimePoint TestSession::get_next_event_time() const {
 void TestSession::publish_media() {
   while (!delayed_layers_.empty() && delayed_layers_.begin()->first <= now) {
     const SharedLayer layer = delayed_layers_.extract(delayed_layers_.begin()).mapped();
+    const std::uint64_t completion_count = store.get_tile_completion_count();
     store.add_layer(now, get_cluster_time(), layer);
-    // As in a relay, a tile wakes no sender.
-    if (layer->tile_id == 0) sender->send_pending(now);
+    // As in a relay, only the last tile of a frame wakes a sender.
+    if (layer->tile_id == 0 || store.get_tile_completion_count() != completion_count)
+      sender->send_pending(now);
   }
   if (now < std::min({frame_time_, audio_time_, sender->get_next_timeout()})) return;
   if (now >= frame_time_) {

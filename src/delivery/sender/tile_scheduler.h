@@ -46,6 +46,7 @@ class TileScheduler {
     return offer.get_version() != frames_[position].offer_version ||
            now >= frames_[position].poll_time;
   }
+  TimePoint get_poll_time(std::size_t position) const { return frames_[position].poll_time; }
   // Returns the next block of that open frame, if one is due. The last one closes the frame.
   std::optional<ScheduledTiles> poll_block(TimePoint now, const FrameStore& store,
                                            std::size_t position, const TileLimits& limits,

@@ -32,6 +32,8 @@ constexpr Duration min_detail_wait = 60ms;
 
 // Twenty tiles arrive in about a hundred parts, so a sender polls for them.
 constexpr Duration tile_poll_interval = 4ms;
+// Under frame batching, it first waits for all of them, for up to a frame interval.
+constexpr Duration batched_tile_poll_interval = 16ms;
 // See TileLimits::batch_duration. Each block needs parity for a whole burst of losses, so a path
 // with at least this fraction of parity gets fewer blocks.
 constexpr Duration tile_batch_duration = 8ms, lossy_tile_batch_duration = 24ms;
@@ -79,10 +81,14 @@ void ViewerSender::reset_frames(int resumed_layer_count) {
   unit_selector_ = {};
   tile_scheduler_.reset();
   tile_poll_time_ = no_timeout;
+  held_frame_index_.reset();
   newest_capture_time_ = ClusterTime::min();
 }
 
 int ViewerSender::get_awaited_layer_count() const {
+  if (frames_awaiting_detail_.empty() && is_tiled_ &&
+      (batched_layer_count_ > 0 || tile_poll_time_ != no_timeout))
+    return all_tiles_layer_count;
   if (frames_awaiting_detail_.empty() && batched_layer_count_ > 0) return batched_layer_count_;
   // A frame that waits has a timeout, unless media is suspended.
   if (frames_awaiting_detail_.empty() || get_next_timeout() == no_timeout)
@@ -100,6 +106,7 @@ void ViewerSender::queue_base_layers(TimePoint now) {
     // A base layer that still waits for its detail must not be overtaken.
     if (!frames_awaiting_detail_.empty() && !frames_awaiting_detail_.front().is_base_layer_queued)
       queue_waiting_frame(now);
+    release_base_layer(now);
     start_frame(now, arrival->frame_index);
   }
 }
@@ -109,7 +116,9 @@ TimePoint ViewerSender::queue_frames(TimePoint now) {
   TimePoint timeout = no_timeout;
   while (timeout == no_timeout && !frames_awaiting_detail_.empty())
     timeout = queue_waiting_frame(now);
-  if (now >= tile_poll_time_) tile_poll_time_ = queue_tiles(now);
+  if (now >= tile_poll_time_ || (tile_poll_time_ != no_timeout &&
+                                 tile_completion_count_ != store_->get_tile_completion_count()))
+    tile_poll_time_ = queue_tiles(now);
   return std::min(timeout, tile_poll_time_);
 }
 
@@ -373,9 +382,14 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
 
   if (has_tiles(frame)) {
     batched_layer_count_ = 0;
-    const bool has_detail = is_newest && open_tiled_frame(frame_index, backlog);
-    if (has_detail) tile_poll_time_ = std::min(tile_poll_time_, now);
-    return queue_base_layer(frame_index, !has_detail);
+    if (!is_newest || !open_tiled_frame(frame_index, backlog))
+      return queue_base_layer(frame_index, true);
+    tile_poll_time_ = std::min(tile_poll_time_, now);
+    if (!should_merge_blocks(now, backlog) || !merge_policy_.merges_large_frames)
+      return queue_base_layer(frame_index, false);
+    batched_layer_count_ = all_tiles_layer_count;
+    held_frame_index_ = frame_index;
+    return;
   }
   if (tile_scheduler_ && is_newest) tile_scheduler_->skip_frame();
   const bool needs_detail =
@@ -385,15 +399,20 @@ void ViewerSender::start_frame(TimePoint now, std::uint64_t frame_index) {
       needs_detail && budget_.get_detail_limit(backlog) >=
                           level_selector_.get_mean_size(2) - level_selector_.get_mean_size(1);
   cut_frame_count_ += needs_detail && !has_detail;
-  merge_policy_.add_frame(now, get_selected_size(),
-                          budget_.get_congestion() > 0 || backlog.feedback_lateness > 0ms ||
-                              backlog.max_delay < min_merge_slack);
   const bool is_one_block =
-      has_detail && merge_policy_.should_merge_blocks(now) && frames_awaiting_detail_.empty();
+      should_merge_blocks(now, backlog) && has_detail && frames_awaiting_detail_.empty();
   batched_layer_count_ =
       is_one_block && merge_policy_.merges_large_frames ? get_target_layer_count(frame) : 0;
   if (!is_one_block) queue_base_layer(frame_index, !has_detail);
   if (has_detail) frames_awaiting_detail_.push_back({frame_index, !is_one_block});
+}
+
+// Call once for each frame.
+bool ViewerSender::should_merge_blocks(TimePoint now, const Backlog& backlog) {
+  merge_policy_.add_frame(now, get_selected_size(),
+                          budget_.get_congestion() > 0 || backlog.feedback_lateness > 0ms ||
+                              backlog.max_delay < min_merge_slack);
+  return merge_policy_.should_merge_blocks(now);
 }
 
 void ViewerSender::queue_base_layer(std::uint64_t frame_index, bool is_last) {
@@ -447,46 +466,80 @@ bool ViewerSender::open_tiled_frame(std::uint64_t frame_index, const Backlog& ba
   return tile_scheduler_->open_frame(*store_, frame_index, *slice_selector_);
 }
 
+void ViewerSender::release_base_layer(TimePoint now) {
+  const std::optional<std::uint64_t> index = std::exchange(held_frame_index_, std::nullopt);
+  const RingBuffer<StoredFrame>& frames = store_->get_frames();
+  if (index && frames.contains(*index) && is_frame_sendable(now, frames[*index]))
+    queue_base_layer(*index, false);
+}
+
 // Returns when to call it again.
 TimePoint ViewerSender::queue_tiles(TimePoint now) {
   const RingBuffer<StoredFrame>& frames = store_->get_frames();
+  tile_completion_count_ = store_->get_tile_completion_count();
+  // All senders of a thread poll in the same wakeup.
+  const Duration interval =
+      merge_policy_.merges_large_frames ? batched_tile_poll_interval : tile_poll_interval;
+  const TimePoint next_poll_time = now + interval - now.time_since_epoch() % interval;
+  TimePoint timeout = no_timeout;
   for (std::size_t position = 0; position < tile_scheduler_->count_open_frames();) {
     const std::uint64_t frame_index = tile_scheduler_->get_frame_index(position);
     if (!frames.contains(frame_index) || !is_frame_sendable(now, frames[frame_index]) ||
         options_.layer_limit <= 1) {
+      if (held_frame_index_ == frame_index) release_base_layer(now);
       tile_scheduler_->close_frame(position);
-      continue;
-    }
-    if (!tile_scheduler_->needs_poll(now, store_->get_tile_offer(), position)) {
+    } else if (const TimePoint time = get_first_poll_time(frames[frame_index]); now < time) {
+      timeout = std::min(timeout, time);
       ++position;
-      continue;
+    } else if (!queue_tile_block(now, position)) {
+      const TimePoint poll_time =
+          std::max(tile_scheduler_->get_poll_time(position++), now + tile_poll_interval);
+      timeout = std::min({timeout, next_poll_time, poll_time});
     }
-    const TileLimits limits = get_tile_limits(now, frames[frame_index]);
-    const std::optional<ScheduledTiles> tiles =
-        tile_scheduler_->poll_block(now, *store_, position, limits, *slice_selector_);
-    position += !tiles || !tiles->content.is_last;
-    if (!tiles) continue;
-    budget_.charge_detail(tiles->size, tiles->previous_size);
-    const double share = std::min(tiles->size / get_selected_size(), 1.0);
-    limit_parity(std::min((limits.size - tiles->previous_size - tiles->size) / fragment_size,
-                          std::ceil(share * std::floor(max_parity_count_))));
-    cut_frame_count_ += tiles->is_cut;
-    queue_block(tiles->content);
   }
-  if (tile_scheduler_->count_open_frames() == 0) return no_timeout;
-  // All senders of a thread poll in the same wakeup.
-  return now + tile_poll_interval - now.time_since_epoch() % tile_poll_interval;
+  return timeout;
+}
+
+// Queues the block that is due of an open frame, if any. Returns true if that closes the frame.
+bool ViewerSender::queue_tile_block(TimePoint now, std::size_t position) {
+  const std::uint64_t frame_index = tile_scheduler_->get_frame_index(position);
+  if (held_frame_index_ == frame_index) release_base_layer(now);
+  if (!tile_scheduler_->needs_poll(now, store_->get_tile_offer(), position)) return false;
+  const TileLimits limits = get_tile_limits(now, store_->get_frames()[frame_index]);
+  const std::optional<ScheduledTiles> tiles =
+      tile_scheduler_->poll_block(now, *store_, position, limits, *slice_selector_);
+  if (!tiles) return false;
+  budget_.charge_detail(tiles->size, tiles->previous_size);
+  const double share = std::min(tiles->size / get_selected_size(), 1.0);
+  limit_parity(std::min((limits.size - tiles->previous_size - tiles->size) / fragment_size,
+                        std::ceil(share * std::floor(max_parity_count_))));
+  cut_frame_count_ += tiles->is_cut;
+  queue_block(tiles->content);
+  return tiles->content.is_last;
+}
+
+TimePoint ViewerSender::get_first_poll_time(const StoredFrame& frame) const {
+  if (!merge_policy_.merges_large_frames || frame.has_expected_tiles) return TimePoint::min();
+  return std::min(frame.arrival_time + store_->get_frame_interval(),
+                  get_tile_deadline(frame) - max_playout_lateness);
+}
+
+// A tile that is sent later misses the viewer's deadline_age.
+TimePoint ViewerSender::get_tile_deadline(const StoredFrame& frame) const {
+  return frame.local_capture_time + report_.deadline_age -
+         transmitter_.get_link().min_round_trip_time / 2 - tile_poll_interval;
 }
 
 TileLimits ViewerSender::get_tile_limits(TimePoint now, const StoredFrame& frame) const {
   const Backlog backlog = get_backlog(now, frame);
-  const TimePoint deadline = frame.local_capture_time + report_.deadline_age -
-                             transmitter_.get_link().min_round_trip_time / 2 - tile_poll_interval;
+  const TimePoint deadline = get_tile_deadline(frame);
   const bool is_lossy =
       transmitter_.get_parity_policy().get_parity_fraction() >= min_lossy_parity_fraction;
   return {.layer_count = options_.layer_limit,
           .size = budget_.get_detail_limit(backlog),
-          .batch_duration = is_lossy ? lossy_tile_batch_duration : tile_batch_duration,
+          .batch_duration = merge_policy_.merges_large_frames ? 0ms
+                            : is_lossy                        ? lossy_tile_batch_duration
+                                                              : tile_batch_duration,
           .playout_deadline = deadline - max_playout_lateness,
           .expiry_deadline = std::max(deadline - store_->get_frame_interval() / 2,
                                       frame.arrival_time + min_detail_wait),

@@ -67,8 +67,13 @@ class ViewerSender final : public SenderBase {
   TimePoint queue_waiting_frame(TimePoint now);
   TimePoint get_detail_deadline(TimePoint now, std::uint64_t frame_index) const;
   void queue_remaining_layers(TimePoint now, const WaitingFrame& waiting);
+  bool should_merge_blocks(TimePoint now, const Backlog& backlog);
   bool open_tiled_frame(std::uint64_t frame_index, const Backlog& backlog);
+  void release_base_layer(TimePoint now);
   TimePoint queue_tiles(TimePoint now);
+  bool queue_tile_block(TimePoint now, std::size_t position);
+  TimePoint get_first_poll_time(const StoredFrame& frame) const;
+  TimePoint get_tile_deadline(const StoredFrame& frame) const;
   TileLimits get_tile_limits(TimePoint now, const StoredFrame& frame) const;
   void limit_parity(double max_packet_count);
 
@@ -84,7 +89,9 @@ class ViewerSender final : public SenderBase {
       slice_selector_;  // Null until the viewer sends a head pose, or gets tiles.
   std::unique_ptr<TileScheduler> tile_scheduler_;  // Null until a frame has tiles.
   TimePoint tile_poll_time_ = no_timeout;
-  bool is_tiled_ = false;  // The newest frame is.
+  std::uint64_t tile_completion_count_ = 0;        // That of the store, at the last poll.
+  std::optional<std::uint64_t> held_frame_index_;  // Its base layer waits for its tiles.
+  bool is_tiled_ = false;                          // The newest frame is.
   // The newest frame follows one with tiles, so the level waits for the costs of its layers.
   bool is_level_unknown_ = false;
   double max_parity_count_ = 0;  // For all blocks of a frame.

@@ -19,7 +19,11 @@ constexpr Duration max_pacing_duration = 30ms;
 
 void FanOut::add_layer(TimePoint now, ClusterTime cluster_now, const ShardLayer& layer) {
   Stage& stage = stages_[layer.stage_id];
-  if (!stage.store.add_layer(now, cluster_now, layer.layer) || layer.layer->tile_id != 0) return;
+  const std::uint64_t completion_count = stage.store.get_tile_completion_count();
+  if (!stage.store.add_layer(now, cluster_now, layer.layer)) return;
+  if (stage.store.get_tile_completion_count() != completion_count)
+    stage.schedule_streams(now, all_tiles_layer_count);
+  if (layer.layer->tile_id != 0) return;
   const LayerArrival& arrival = stage.store.get_layer_arrivals().back();
   const StoredFrame& frame = stage.store.get_frames()[arrival.frame_index];
   if (arrival.layer_index == 0) {

@@ -117,6 +117,31 @@ TEST_F(TileSchedulerTest, TwentyFourTilesShareFewBlocks) {
   EXPECT_LT(after.sent_packet_count - before.sent_packet_count - full_packet_count, 4 * 15);
 }
 
+TEST_F(TileSchedulerTest, UnderFrameBatchingTheBaseLayerAndAllTilesLeaveWithTheLastTile) {
+  session_.sender->set_frame_batching(true);
+  session_.has_audio = false;
+  delays_[4] = 12ms;
+  run_for(4s);
+  int send_count = 0;
+  std::vector<DecodedFrame> frames;
+  for (int step = 0; step < 100; ++step) {
+    const std::uint64_t sent_size = session_.sender->get_status().sent_size;
+    std::ranges::copy(run_for(5ms), std::back_inserter(frames));
+    send_count += session_.sender->get_status().sent_size > sent_size;
+  }
+  EXPECT_GE(count_frames(frames, 4), 14);
+  EXPECT_LE(send_count, 2 * 15) << "a paced frame may span two steps";
+}
+
+TEST_F(TileSchedulerTest, UnderFrameBatchingADeadTileCostsNoFrame) {
+  session_.sender->set_frame_batching(true);
+  run_for(4s);
+  plan_.pop_back();
+  const std::vector<DecodedFrame> frames = run_for(1s);
+  EXPECT_GE(count_frames(frames, 3) + count_frames(frames, 4), 29);
+  EXPECT_LT(summary_.max_age, 200ms);
+}
+
 TEST_F(TileSchedulerTest, ANarrowLinkGoesToTheTileInViewAndFollowsAHeadTurn) {
   session_.bandwidth_limit_kbps = 600;
   session_.head_pose = TiledStage::face_position(0.4F);
