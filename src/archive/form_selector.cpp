@@ -7,7 +7,7 @@
 namespace voxcast {
 namespace {
 
-// Copies no payload.
+// Returns a layer with the metadata of layer and no payload.
 std::shared_ptr<EncodedLayer> copy_description(const EncodedLayer& layer) {
   return std::make_shared<EncodedLayer>(EncodedLayer{.frame_id = layer.frame_id,
                                                      .reference_time = layer.reference_time,

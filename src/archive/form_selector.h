@@ -20,8 +20,8 @@ class FormSelector {
   DecodedSlices top_rung_{};  // Of the same frame.
 };
 
-// The same for frames with tiles. A decoder keeps only the references of the previous frame's
-// tiles.
+// A FormSelector for frames with tiles. A tile can refer only to a tile of the previous frame,
+// since a decoder keeps no others.
 class TiledFormSelector {
  public:
   // A tile of which fewer than two layers decode is omitted.

@@ -8,8 +8,9 @@
 
 namespace voxcast {
 
-// Runs the work whose duration grows with a segment's size. A second of 5 million voxels takes 50
-// to 200 ms, in which an event loop would drop packets of the next. This class runs it at once.
+// Runs work whose duration grows with a segment's size. A second of 5 million voxels takes 50 to
+// 200 ms, which would make an event loop drop packets. This base class runs each job synchronously;
+// a subclass may use other threads.
 class JobRunner {
  public:
   using Callback = std::function<void(TimePoint now, Status status)>;

@@ -20,7 +20,8 @@ std::uint64_t append_frame(Bytes& output, const ArchivedFrame& frame) {
   return compute_archive_hash(as_string_view(output).substr(offset));
 }
 
-// The hashes are those of segment.frames and segment.tiles.
+// Returns one record for each frame. frame_hashes and tile_hashes are parallel to segment.frames
+// and segment.tiles.
 std::vector<FrameRecord> combine_hashes(const Segment& segment,
                                         const std::vector<std::uint64_t>& frame_hashes,
                                         const std::vector<std::uint64_t>& tile_hashes) {
@@ -149,7 +150,8 @@ SerializedSegment serialize_segment(const Segment& segment) {
   writer.write_varint(segment.audio_packets.size());
   for (const AudioPacket& packet : segment.audio_packets) write_audio_record(packet, writer);
   FieldCodec<std::vector<ClusterTime>>::write_field(writer, segment.off_air_times);
-  // A segment of an earlier release keeps its bytes, and so its hash.
+  // Empty trailing lists are omitted, so that a segment of an earlier release serializes to the
+  // same bytes and hash.
   if (!segment.stamps.empty() || !segment.tiles.empty())
     FieldCodec<std::vector<StageStamp>>::write_field(writer, segment.stamps);
   std::vector<std::uint64_t> tile_hashes;

@@ -30,11 +30,11 @@ class SegmentCutter {
   }
   // Returns the frame that a cut would now give for capture_time; empty if there is none.
   ArchivedFrame get_frame(ClusterTime capture_time) const;
-  // The same for a tile.
+  // Returns the tile that a cut would now give for frame_id; empty if there is none.
   ArchivedFrame get_tile(const FrameId& frame_id) const;
   std::optional<IntervalIndex> get_first_open_interval() const;
-  // Both return the segments of the intervals up to and including last_index. The first omits
-  // those that have only tiles.
+  // Both return the segments of the intervals up to and including last_index. cut_segments() omits
+  // the segments that have only tiles.
   std::vector<Segment> cut_segments(IntervalIndex last_index);
   std::vector<Segment> cut_segments_with_both_forms(IntervalIndex last_index);
 

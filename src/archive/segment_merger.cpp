@@ -60,7 +60,7 @@ void add_missing_frames(Segment& segment, const Segment& supplement) {
   append_frames_before(ClusterTime::max());
 }
 
-// Adds the tiles that belong to no frame of segment so far, in key form.
+// Adds, in key form, the tiles of supplement that match none of segment.frames.
 void add_frameless_tiles(Segment& segment, const Segment& supplement) {
   Segment joined{.frames = segment.frames, .tiles = supplement.tiles};
   for (const std::vector<std::size_t>& indexes : list_tile_indexes(joined)) {

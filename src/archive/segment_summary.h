@@ -24,8 +24,9 @@ struct SegmentSummary {
   bool is_continuous(Duration frame_interval) const;
   // It is continuous and has every layer, so no recording can hold more.
   bool is_complete(Duration frame_interval) const;
-  // It has each audio packet and frame of other, with as many of the first layer_limit layers.
-  // It has each tile likewise, unless its frame of that capture is complete.
+  // True if this recording has each audio packet and frame of other, with at least as many of the
+  // first layer_limit layers. The same applies to each tile, unless this recording's frame of that
+  // capture is complete.
   bool contains_recording(const SegmentSummary& other, Duration frame_interval,
                           int layer_limit = max_layer_count) const;
   // Makes this the summary of both recordings merged, apart from their tiles.

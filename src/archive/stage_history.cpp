@@ -253,7 +253,8 @@ std::vector<StagePeriod> StageHistory::list_idle_periods() const {
     for (const IntervalRange& range : timeline_.idle_ranges) {
       const ClusterTime start_time = get_interval_start(range.first_interval_index);
       const ClusterTime end_time = get_interval_start(range.last_interval_index + 1);
-      // The recording stopped in the interval before range.
+      // The idle period starts one interval before range, since the recording stopped within that
+      // one.
       if (start_time < period.end_time && period.start_time < end_time)
         idle_periods.push_back({start_time - segment_duration, end_time});
     }
@@ -295,7 +296,7 @@ void StageHistory::correct_off_air_times(Segment& segment) const {
         has_later_stamp |= count->second > (period != nullptr ? period->command_count : 0);
       }
     }
-    // The recorder knew more than the timeline, which lacks this segment's stamp.
+    // The segment has the stamp of a later command than the timeline knows, so its mark stays.
     if (has_later_stamp) continue;
     if (is_off_air(time)) {
       times.insert(time);

@@ -20,7 +20,8 @@ struct DatedChange {
   ClusterTime latest_time = ClusterTime::max();
   ClusterTime previous_time;  // No earlier change is known to have taken effect after this.
 
-  // A store that lacked the previous command may also have lacked the last report.
+  // An estimate from an encoder's report requires follows_parent: an etcd that lacked the previous
+  // command may also have lacked the latest report.
   bool has_reliable_time() const {
     return entry->has_exact_time() ||
            (entry->command.time.source == TimeSource::Report && follows_parent);
@@ -93,8 +94,9 @@ class TimelineBuilder {
       add_boundary(change);
     if (change.previous_state != entry.command.state) state_entry_time_ = start_time;
 
-    // An estimate can take a stage off air, but only a stamp can put it on air. Any estimate of a
-    // hold applies: it ends no show, and export reports the frames that it omits for it.
+    // An estimated time can take a stage off air, but only a stamp can put it on air. The estimate
+    // of a hold is always used, since a hold ends no show and export counts the frames that it
+    // omits.
     const bool trusts_estimate =
         is_off_air_ || change.has_reliable_time() || entry.command.state == StageState::Hold;
     const bool is_certain = entry.has_exact_time() || (!entry.is_live() && trusts_estimate);
@@ -141,7 +143,8 @@ class TimelineBuilder {
     }
     timeline_.uncertain_boundary_indexes.insert(get_interval_index(change.previous_time) + 1);
     IntervalIndex boundary_index = get_interval_index(change.latest_time);
-    // Otherwise the earlier show may have been on air after the estimate.
+    // The estimate moves the boundary earlier only if the previous show cannot have been on air
+    // after it.
     if (change.has_reliable_time() || is_off_air_ ||
         (command_count_ == 0 && change.previous_state != StageState::Live)) {
       const IntervalIndex min_index =

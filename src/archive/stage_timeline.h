@@ -56,7 +56,7 @@ struct StageTimeline {
   std::vector<IntervalRange> excluded_ranges;  // Deleted or idle.
   LegacyEstimates legacy;
 
-  // Both return null if there is none. The second takes the end of the interval.
+  // Return the period that covers time, or the end of interval index, or null if there is none.
   const TimelinePeriod* find_period(ClusterTime time) const;
   const TimelinePeriod* find_period(IntervalIndex index) const;
   // True if period, which may be null, is uncertain, and the stage may have been live until its

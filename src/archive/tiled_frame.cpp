@@ -11,7 +11,7 @@
 namespace voxcast {
 namespace {
 
-// For a segment with too few frames to show the frame interval.
+// The frame interval that is assumed if no stream of a segment has two frames.
 constexpr Duration max_frame_interval = 100ms;
 
 StreamId get_stream_id(const ArchivedFrame& frame) { return frame[0]->frame_id.stream_id; }
@@ -76,7 +76,7 @@ std::vector<std::vector<std::size_t>> list_tile_indexes(const Segment& segment) 
     };
     const auto nearest = std::ranges::min_element(segment.frames, {}, get_distance);
     if (nearest == segment.frames.end() || get_distance(*nearest) >= tolerance) continue;
-    // The tolerance admits at most one tile of each stream.
+    // At most one tile of each stream is within tolerance of a frame.
     std::vector<std::size_t>& frame_indexes = indexes[nearest - segment.frames.begin()];
     if (frame_indexes.size() < max_tile_count) frame_indexes.push_back(tile_index);
   }

@@ -13,9 +13,10 @@ namespace voxcast {
 namespace {
 
 constexpr int max_image_size = 8192;
-// 76 degrees from the optical axis. A pinhole image needs ever more pixels toward 90.
+// The tangent of 76 degrees from the optical axis. The size of a pinhole image diverges toward 90.
 constexpr float max_rectified_slope = 4;
-// Undistortion may multiply the pixels by this, since it repeats those at the edges.
+// The limit of the rectified pixel count over the raw one. Undistortion repeats pixels at the
+// edges.
 constexpr double max_pixel_ratio = 1.9;
 constexpr int block_size = 256;
 // A sample is hidden from the color camera if another one in its direction is this much nearer.
@@ -143,7 +144,7 @@ Result<ImageRectifier> ImageRectifier::create(const RawCalibration& calibration)
   rectifier.calibration_ = calibration;
   const LensCalibration& lens = calibration.depth;
   const float max_squared_slope = find_max_squared_slope(lens);
-  // A raw image that is within the limit stays so.
+  // Rectification must not take an image from below max_rig_image_sample_count to above it.
   const double raw_pixel_count = static_cast<double>(lens.width) * lens.height;
   const double max_pixel_count =
       std::min(max_pixel_ratio * raw_pixel_count,

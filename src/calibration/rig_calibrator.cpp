@@ -137,7 +137,7 @@ class RigCalibrator::Implementation {
     }
     add_matches(views, matches);
 
-    // A working camera may see nothing of a tile.
+    // 0 disables the check for empty images, since a working camera may see nothing of one tile.
     const std::size_t median_sample_count = are_cropped ? 0 : compute_median_sample_count(images);
     std::map<NodeName, RigCalibration> calibrations;
     for (int index = 0; index < std::ssize(views); ++index) {

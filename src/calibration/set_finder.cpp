@@ -23,7 +23,8 @@ constexpr float cell_size_m = 0.1F;
 // Fewer samples in a cell are outliers.
 constexpr int min_cell_sample_count = 4;
 
-// A sample below the floor is impossible, which tells the floor from a large, low riser.
+// Counts the positions on plane, with a penalty for those below it. The penalty distinguishes the
+// floor from the top of a large, low riser.
 int score_floor(const Plane& plane, std::span<const Vector3> positions) {
   constexpr int penalty = 4;
   int score = 0;

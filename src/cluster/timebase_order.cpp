@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t mean_child_count = 8;
 constexpr std::string_view rank_key = "timebase";
 
-// The positions count only the nodes that the child may choose.
+// position and child_position are ranks among the nodes that the child may choose as its parent.
 bool is_in_parent_tier(std::size_t position, std::size_t child_position) {
   return position >= child_position / (2 * mean_child_count) &&
          position <= child_position / mean_child_count;

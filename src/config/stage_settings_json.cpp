@@ -13,11 +13,11 @@ namespace {
 
 using Json = nlohmann::json;
 
-// It is no setting of a running stage.
+// The JSON form excludes this key, since it has no effect on a running stage.
 constexpr const char* state_key = "initial_state";
 constexpr int max_depth = 4;
 
-// Calls add(element) with value as TOML. Returns false if that has no such value.
+// Converts value to TOML and passes it to add. Returns false for null, and beyond max_depth.
 bool convert_value(const Json& value, int depth, const std::function<void(toml::node&&)>& add) {
   if (value.is_null() || depth > max_depth) return false;
   toml::table table;

@@ -22,7 +22,7 @@ constexpr float surface_thickness = 2;
 constexpr float opaque_weight = 0.3F;
 // Smaller points are enlarged, which filters the picture.
 constexpr float min_edge_px = 0.85F;
-// A square's sums fit the second-level cache.
+// The picture is drawn in squares of this size, whose accumulators fit the L2 cache.
 constexpr int square_size = 64, row_stride = square_size + 4;
 constexpr int block_size = 8, block_count = square_size / block_size;
 
@@ -66,7 +66,7 @@ class SquareCanvas {
     });
   }
 
-  // Call it between the passes.
+  // Computes the largest depth of each block for is_hidden(). Call it after the depth pass.
   void summarize_depths() {
     block_depths_.fill(-std::numeric_limits<float>::infinity());
     for (int row = 0; row < square_size; ++row) {
@@ -118,7 +118,7 @@ class SquareCanvas {
  private:
   using Plane = std::array<float, std::size_t{row_stride} * square_size>;
 
-  // Half of a performer's points are behind the others.
+  // Culls a splat that is behind every block that it touches, as about half of a performer's are.
   bool is_hidden(const Splat& splat) const {
     const PixelBox box = clip_splat(splat, get_radius_px(splat, blend_radius), bounds_);
     for (int row = (box.first_row - bounds_.first_row) / block_size;

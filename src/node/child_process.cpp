@@ -47,7 +47,8 @@ void prepare_child(const ChildProcessOptions& options, pid_t parent_id) {
     dup2(log_descriptor, STDOUT_FILENO);
     dup2(log_descriptor, STDERR_FILENO);
   }
-  // In two steps, since a descriptor may already have the number that an earlier one gets.
+  // The descriptors are first copied above the target numbers, since dup2() could otherwise
+  // overwrite one that has not been moved yet.
   std::array<int, 8> copies{};
   const int count = static_cast<int>(std::min(options.descriptors.size(), copies.size()));
   for (int index = 0; index < count; ++index)

@@ -40,7 +40,8 @@ std::string format_log_record(const CommandBatch& batch) {
   const auto size = static_cast<std::uint32_t>(payload.size());
   Bytes header;
   ByteWriter writer(header);
-  // Twice, so that a damaged size does not pass for an interrupted record.
+  // The size is followed by its complement, which distinguishes a damaged size from a truncated
+  // record.
   writer.write<std::uint32_t>(size);
   writer.write<std::uint32_t>(~size);
   writer.write<std::uint64_t>(compute_checksum(payload));
@@ -117,12 +118,13 @@ Status LogFiles::File::drop_covered_batches(std::span<const CommandId> first_ids
     if (!is_batch_covered(batch, first_ids)) records += format_log_record(batch);
   }
   if (records.size() == size) return {};
-  // A new file frees the reserve of the old one, which a nearly full disk may not return.
+  // Rewriting the file releases its reserved blocks, so that is skipped if a nearly full disk could
+  // not reserve them again.
   std::error_code error;
   if (std::filesystem::space(path, error).available < 2 * (records.size() + reserve_size))
     return {};
   Status status = write_file(path, as_byte_span(records));
-  // A failure may follow the rename.
+  // write_file() can fail after its rename, in which case the new file is in place.
   if (!status && std::filesystem::file_size(path, error) != records.size()) return status;
   descriptor = FileDescriptor();
   size = records.size();
@@ -180,7 +182,7 @@ void LogFiles::append_batch(const CommandBatch& batch) {
     for (File& file : files_) {
       if (file.accepts_batch(batch)) file.pending_records += record;
     }
-    // The compaction would take the new batch for one of a covered run.
+    // Keeps the pending compaction from dropping the new batch as part of a covered run.
     if (pending_first_ids_ && is_batch_covered(batch, *pending_first_ids_)) {
       const auto position =
           std::ranges::lower_bound(*pending_first_ids_, CommandId{batch.first_id.run, 0});
@@ -232,7 +234,8 @@ void LogFiles::write_pending_records() {
     Status status = records[index].empty() ? Status() : file.append_records(records[index]);
     if (status) records[index].clear();
     is_saved &= static_cast<bool>(status);
-    // Only a file that has the checkpoint may lose what it covers. A failure merely wastes space.
+    // Covered batches are dropped only after this file has saved the checkpoint. A failure to drop
+    // them only wastes space.
     if (status && first_ids) status = file.drop_covered_batches(*first_ids);
     if (!std::exchange(file.has_failed, !status) && !status) handle_error_(status.error());
   }

@@ -33,7 +33,7 @@ OffsetRange read_wall_clock_offset() {
 }
 
 std::optional<Duration> interpret_kernel_clock_state(const timex& state, int clock_status) {
-  // TIME_ERROR covers STA_UNSYNC. The states between the two surround a leap second.
+  // The states other than TIME_OK mean an unsynchronized clock (TIME_ERROR) or a leap second.
   if (clock_status != TIME_OK || (state.status & STA_UNSYNC) != 0) return std::nullopt;
   // An SNTP client, such as systemd-timesyncd, sets both errors to 0 whatever its server's
   // distance.

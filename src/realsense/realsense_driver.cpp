@@ -108,7 +108,7 @@ class RealSenseDriver final : public CameraDriver {
                  device->as<rs2::playback>().current_status() == RS2_PLAYBACK_STATUS_STOPPED) {
         break;
       } else if (get_monotonic_time() >= deadline && !(is_recording() && has_frames)) {
-        // Restarting the sensors did not help, or they never worked.
+        // Resets a camera that has delivered no frame since its sensors were started.
         if (!has_frames && !is_recording())
           std::ignore = call_library([&] {
             device->hardware_reset();

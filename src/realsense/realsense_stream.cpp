@@ -95,7 +95,8 @@ Duration get_time_after(const rs2::frame& frame, const rs2::frame& reference) {
 
 RealSenseStream::~RealSenseStream() {
   for (const rs2::sensor& sensor : open_sensors_) {
-    // Both fail for a camera that is gone. The C functions report that without an exception.
+    // rs2_stop and rs2_close fail for a disconnected camera. Unlike the C++ methods, they do not
+    // throw.
     for (const auto release_sensor : {rs2_stop, rs2_close}) {
       rs2_error* error = nullptr;
       release_sensor(sensor.get().get(), &error);
@@ -153,7 +154,7 @@ void RealSenseStream::handle_frame(const rs2::frame& frame) {
     if (!is_recording_ && frame.get_frame_timestamp_domain() == RS2_TIMESTAMP_DOMAIN_GLOBAL_TIME)
       timestamps.reported_delay = wall_time - from_milliseconds(frame.get_timestamp());
     depth_frames_.push_back({clock_.convert_time(timestamps), frame});
-    // The older one may still wait for its colors.
+    // Two depth frames are kept, since the older one may still wait for its color frame.
     if (depth_frames_.size() > 2) depth_frames_.pop_front();
   }
   frame_event_.notify_one();
@@ -177,7 +178,7 @@ std::optional<RealSenseStream::FramePair> RealSenseStream::wait_for_frames(
       return std::chrono::abs(get_time_after(color, pair.depth));
     };
     pair.color = *std::ranges::min_element(color_frames_, {}, get_distance);
-    // Older colors mean that their sensor has stopped.
+    // A color frame that is further from the depth frame means that the color sensor has stopped.
     if (get_distance(pair.color) <= 2 * frame_interval_) return pair;
   }
   return std::nullopt;

@@ -29,7 +29,7 @@ std::vector<std::string> make_arguments(const VideoOptions& options, int width, 
     boost::split(words, text, boost::is_space());
     arguments.insert(arguments.end(), words.begin(), words.end());
   };
-  // One thread writes both pipes, so ffmpeg must not wait for one of them to analyze it.
+  // One thread writes both pipes, so -nofind_stream_info keeps ffmpeg from blocking on one of them.
   append_words("ffmpeg -nostdin -loglevel error -y");
   append_words(
       fmt::format("-nofind_stream_info -thread_queue_size 8 -f rawvideo -pixel_format yuv420p "
@@ -98,7 +98,8 @@ Result<FfmpegProcess> FfmpegProcess::start_process(const VideoOptions& options, 
   result.options_ = options;
   result.log_path_ = scratch_directory / "ffmpeg.log";
   unlink(result.log_path_.c_str());
-  // In its own process group, it gets no Ctrl-C, and ends with its input.
+  // ffmpeg gets its own process group, so that Ctrl-C does not reach it. It exits when its pipes
+  // close.
   auto process = ChildProcess::start_process(
       {.arguments = make_arguments(options, width, height, scratch_directory),
        .log_path = result.log_path_,
@@ -140,7 +141,7 @@ Error FfmpegProcess::make_exit_error() const {
   const std::string& destination = options_.destination;
   if (options_.is_stream()) {
     boost::replace_all(log, destination, options_.get_public_destination());
-    // A server's refusal may quote the key.
+    // The stream key is also masked alone, since a server's error message may quote it.
     constexpr std::size_t min_key_size = 6;
     const std::string key = destination.substr(destination.rfind('/') + 1);
     if (key.size() >= min_key_size && !options_.get_public_destination().ends_with(key))

@@ -20,7 +20,7 @@ struct VideoOptions {
   bool is_stream() const {
     return destination.starts_with("rtmp://") || destination.starts_with("rtmps://");
   }
-  // Without a stream's key, which is a credential.
+  // Returns destination without the stream key, which is a credential.
   std::string get_public_destination() const;
 };
 
@@ -38,7 +38,7 @@ class FfmpegProcess {
   Status finish_output();
 
  private:
-  // Has the end of ffmpeg's log.
+  // Returns an error that quotes the end of ffmpeg's log.
   Error make_exit_error() const;
 
   VideoOptions options_;

@@ -19,7 +19,7 @@ constexpr float light_radius_m = 3.2F;
 // The floor's color is computed for every few pixels of two rows, and interpolated.
 constexpr int span_width = 8;
 
-// For each cell of the floor, the area of the surface above it for each unit of its own.
+// Holds, for each cell of the floor, the surface area above the cell divided by the cell's area.
 class ShadowMap {
  public:
   ShadowMap(std::span<const Point> points, float point_edge_m) {

@@ -22,7 +22,8 @@ constexpr Duration max_lateness = 2s;
 HeadPose make_head_pose(const CameraView& view, const PictureOptions& picture) {
   const PinholeView camera(view, picture.width, picture.height);
   const Eigen::Vector3f forward = camera.stage_to_camera.row(2);
-  // A headset hides errors of about a pixel, which a still picture shows.
+  // Requests twice the picture's resolution, since the relay tolerates errors of about a pixel,
+  // which are visible in a video.
   constexpr float resolution_factor = 2;
   return {{view.position_m.x(), view.position_m.y(), view.position_m.z()},
           {forward.x(), forward.y(), forward.z()},
@@ -57,8 +58,8 @@ class FrameSampler {
                  StageCloud{{frame->points.begin(), frame->points.end()}, frame->voxel_size}));
   }
 
-  // A frame may wait for over one interval. If the newest were always taken, frames that are due at
-  // about the video's own times would be repeated and skipped in turn.
+  // Returns the oldest frame that has waited at most 1.5 intervals. Taking the newest would
+  // alternately repeat and skip frames that are due near the video's own frame times.
   std::shared_ptr<const StageCloud> take_frame(TimePoint time) {
     while (frames_.size() > 1 && frames_.front().first < time - 3 * frame_interval_ / 2)
       frames_.pop_front();

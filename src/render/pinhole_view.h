@@ -16,7 +16,7 @@ struct PinholeView {
         center_px(static_cast<float>(width) / 2, static_cast<float>(height) / 2),
         focal_length_px(center_px.y() /
                         std::tan(view.field_of_view_deg * std::numbers::pi_v<float> / 360)) {
-    // The small terms decide for a camera that is at its target, or straight above it.
+    // The small offset keeps the axes defined for a camera at its target, or straight above it.
     const Eigen::Vector3f forward =
         (view.target_m - view.position_m - 1e-5F * Eigen::Vector3f::UnitZ()).normalized();
     const Eigen::Vector3f right = forward.cross(Eigen::Vector3f::UnitY()).normalized();

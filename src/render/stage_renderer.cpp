@@ -13,7 +13,7 @@ namespace {
 using Eigen::Vector3f;
 
 constexpr float near_distance_m = 0.05F;
-// Bounds the time for a picture from inside a performer.
+// Limits a splat's size, which bounds the drawing time when the camera is very near a surface.
 constexpr float max_edge_px = 64;
 
 constexpr std::size_t spacing_sample_count = 256, spacing_neighbor_count = 8;
@@ -38,8 +38,8 @@ float estimate_min_edge_m(const StageCloud& cloud) {
     samples.emplace_back(points[index].size_log2, distance_m);
   }
   if (samples.empty()) return cloud.voxel_size_m;
-  // The middle half of the finest size that a tenth of the points have. A median would jump between
-  // frames.
+  // Takes the voxel size at the 10th percentile of the samples, and the interquartile mean of its
+  // spacings. A median would jump between frames.
   std::ranges::sort(samples);
   const auto finest = std::ranges::equal_range(samples, samples[samples.size() / 10].first, {},
                                                &std::pair<int, float>::first);

@@ -15,7 +15,8 @@ constexpr Duration max_last_frame_duration = 100ms;
 
 void VideoTimeline::add_sound(ClusterTime capture_time, const AudioBlock& block) {
   blocks_[capture_time] = block;
-  // No frame takes the sound of a long time without frames.
+  // While there is no frame, only the last max_frame_interval of sound is kept, since no frame can
+  // use older sound.
   if (frames_.empty())
     blocks_.erase(blocks_.begin(), blocks_.lower_bound(capture_time - max_frame_interval));
 }
@@ -60,7 +61,8 @@ Status VideoTimeline::write_frames(ClusterTime end_time, ClusterTime sound_end_t
 
 std::vector<float> VideoTimeline::take_samples() {
   constexpr std::int64_t block_size = audio_sample_rate_hz * audio_packet_duration / 1s;
-  // In two steps, since the whole time in samples times a million would overflow.
+  // Whole packets and the remainder are converted separately, since microseconds times the sample
+  // rate would overflow.
   const Duration phase = origin_.time_since_epoch() % audio_packet_duration;
   const std::int64_t offset = origin_.time_since_epoch() / audio_packet_duration * block_size +
                               phase * audio_sample_rate_hz / 1s;

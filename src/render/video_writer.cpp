@@ -22,13 +22,14 @@ namespace {
 
 constexpr int max_render_thread_count = 16;
 constexpr int recording_queue_size = 4;
-// A live frame that waits for longer is not drawn, and so holds no points.
+// A live frame behind more than max_live_wait of queued frames repeats the previous picture, and
+// its points are released.
 constexpr Duration max_live_wait = 500ms, max_live_backlog = 20s;
-// ffmpeg takes some frames before it connects.
+// A stream counts as working only after this long, since ffmpeg accepts frames before it connects.
 constexpr int min_working_stream_duration_s = 3;
 constexpr Duration reconnection_interval = 1s;
 
-// ffmpeg, which is started again if a stream that has worked fails.
+// Owns the ffmpeg process, and restarts it if a stream fails after it has worked.
 class VideoOutput {
  public:
   VideoOutput(VideoOptions video, const PictureOptions& picture,
@@ -114,7 +115,7 @@ class ThreadedVideoWriter final : public VideoWriter {
     if (has_failed_) return status_.error();
     const Duration time = get_video_frame_time(frame_count_++, options_.video.frame_rate_hz);
     const CameraView view = director_.select_view(to_seconds(time), cloud.get());
-    // An empty stage is always drawn, so that a hold shows.
+    // An empty stage is never replaced by the previous picture, so that a hold always shows.
     const bool is_repeated = is_live_ && cloud && queue_.size() > count_frames(max_live_wait);
     summary_.repeated_frame_count += is_repeated;
     queue_.push(

@@ -49,7 +49,8 @@ class Exporter {
   Result<ExportSummary> export_range() {
     VOXCAST_RETURN_IF_ERROR(check_gaps());
     if (has_waited_) {
-      // The seconds that have closed the gaps may extend an off-air period.
+      // The history is fetched again, since the seconds that arrived during the wait may extend an
+      // off-air period.
       Result<StageHistory> history = reader_.fetch_history(range_.stage, &range_);
       VOXCAST_RETURN_IF_ERROR(history);
       history_ = std::move(*history);

@@ -21,7 +21,8 @@ struct ExportOptions {
   bool includes_off_air = false;
   bool allows_gaps = false;
   bool includes_supplements = false;
-  // It must omit what is outside the range, and what the segment marks as off air.
+  // Receives whole segments. It must itself omit the media outside the range, and the media that
+  // the segment marks as off air.
   std::function<Status(const Segment&)> consume_segment;
 };
 
@@ -29,7 +30,8 @@ struct ExportSummary : MediaLoss {
   std::uint64_t frame_count = 0;
   std::uint64_t audio_packet_count = 0;
   std::uint64_t off_air_frame_count = 0;  // Omitted.
-  // Of those, the ones that were recorded as on air, at a time whose state is only inferred.
+  // The off-air frames that were recorded as on air, and are omitted only because of an estimated
+  // time.
   std::uint64_t unconfirmed_frame_count = 0;
   std::uint64_t reduced_frame_count = 0;  // Without the layers that refer to an omitted frame.
   std::uint64_t supplemented_interval_count = 0;

@@ -170,7 +170,7 @@ Result<ArchiveVerification> verify_archive(ArchiveReader& reader,
     verification.frame_count += record ? record->frames.size() : 0;
     if (segment) {
       completed_segment = *segment;
-      // verify_supplements() reports one that cannot be read.
+      // The error is ignored here, since verify_supplements() reports an unreadable supplement.
       std::ignore = supplements.complete_segment(reader, completed_segment);
       verification.frame_count += completed_segment.frames.size() - segment->frames.size();
       verification.audio_packet_count += completed_segment.audio_packets.size();

@@ -44,7 +44,7 @@ void extend_settings_to_segment(const Segment& segment, StageRecord& stage) {
     stage.frame_rate_hz = frame_rate_hz;
   auto& [width_m, depth_m, height_m] = stage.volume_m;
   height_m = max_volume_length_m;
-  // The base stream of a stage with tiles may have larger voxels than they.
+  // The tiles count too, since their voxels may be smaller than those of the base stream.
   std::vector<ArchivedFrame> frames = segment.tiles;
   frames.insert(frames.end(), segment.frames.begin(), segment.frames.end());
   for (const ArchivedFrame& frame : frames) {

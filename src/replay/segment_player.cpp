@@ -19,7 +19,8 @@ constexpr std::size_t queue_capacity = archive_routes::transfer_timeout / segmen
 constexpr IntervalIndex lead_interval_count = 2;
 // Recorded and new frame times may differ by rounding and jitter.
 constexpr Duration frame_time_tolerance = 4ms;
-// From a cue to the first frame that carries it, unless that was late.
+// The longest time from a cue's capture time to the first frame that carries it, unless the cue was
+// sent late.
 constexpr Duration max_own_frame_distance = 200ms;
 
 }  // namespace
@@ -61,7 +62,8 @@ Result<RigImage> SegmentPlayer::read_image(ClusterTime capture_time) {
          decoded->images.begin()->first <= recorded_time + frame_time_tolerance) {
     const ClusterTime frame_time = decoded->images.begin()->first;
     for (Cue& cue : decoded->cues[frame_time]) {
-      // A broadcast may start within a cue, which then starts with it.
+      // A cue that is in effect at the start of the broadcast starts there, with its remaining
+      // duration.
       const Duration age = frame_time - cue.capture_time;
       if (age > max_own_frame_distance && age >= cue.duration) continue;
       cue.duration = std::clamp(cue.duration - age, 0us, cue.duration);

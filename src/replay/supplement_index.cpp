@@ -32,7 +32,8 @@ Result<bool> SupplementIndex::complete_segment(ArchiveReader& reader, Segment& s
     VOXCAST_RETURN_IF_ERROR(supplement);
     if (!*supplement) continue;
     merged = merge_supplement(merged, **supplement);
-    // One at a time, so that a later supplement changes no frame that has been listed.
+    // Supplements are added in order, so that a later one changes no frame that an earlier one
+    // added.
     segment = add_missing_media(std::move(segment), **supplement);
   }
   if (use == SupplementUse::AllLayers) {

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration expiry_interval = 1h;
 // Uploads gather for this long, so that hundreds of relays share a few transactions a second.
 constexpr Duration commit_delay = 250ms;
-// Beyond it, relays turn to other collectors.
+// Uploads beyond this many queued bytes are refused, and the relays use other collectors.
 constexpr std::size_t max_queued_size = 32 << 20;
 
 Duration read_unix_time() {
@@ -91,7 +91,8 @@ void ViewingCollector::handle_find_records(TimePoint, HttpRequest request,
              std::move(responder));
 }
 
-// The writer reads written_uploads_, which the loop leaves alone until the outcome is posted.
+// The writer thread reads written_uploads_, so the loop must not change it until the result is
+// posted.
 void ViewingCollector::start_write() {
   written_uploads_ = std::exchange(queued_uploads_, {});
   queued_size_ = 0;
@@ -116,7 +117,7 @@ void ViewingCollector::start_write() {
   });
 }
 
-// Another collector has a copy of each record in a damaged file.
+// A corrupt database is quarantined, since other collectors have copies of its records.
 Status ViewingCollector::write_records(const std::vector<ViewingRecord>& records) {
   Status status = write_store_.add_records(records, read_unix_time());
   if (status || status.error().code != ErrorCode::Corrupt) return status;

@@ -23,11 +23,11 @@ class ViewingCollector {
   ViewingCollector(EventLoop& loop, const std::filesystem::path& path, Duration retention);
   ~ViewingCollector();
 
-  // Each takes the requests of the viewing_routes with its name.
+  // Each serves the route of the same name in viewing_routes.
   void handle_add_records(TimePoint now, HttpRequest request, HttpResponder responder);
   void handle_list_shows(TimePoint now, const HttpRequest& request, HttpResponder responder);
   void handle_find_records(TimePoint now, HttpRequest request, HttpResponder responder);
-  // Of the last write; empty if it succeeded.
+  // The error of the last write; empty if it succeeded.
   const std::string& get_error() const { return error_; }
 
  private:

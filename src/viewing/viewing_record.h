@@ -13,7 +13,7 @@
 // What relays record about viewers, and how it travels. See docs/reports.md.
 namespace voxcast {
 
-// The numbers are stored.
+// The values are stored in viewings.sqlite, and must not change.
 enum class ViewingEnd : std::uint8_t {
   None = 0,  // It goes on, or the relay has failed.
   Left = 1,
@@ -40,7 +40,8 @@ struct ShowKey {
 // One viewer's time with one show on one relay, either live or time-shifted. A viewing has several
 // if that changes.
 struct ViewingRecord {
-  // These two identify the record. source_id is random for each run of a relay's thread.
+  // source_id and sequence_number identify the record. source_id is random for each run of a
+  // relay's thread.
   std::uint64_t source_id = 0;
   std::uint64_t sequence_number = 0;
   std::uint64_t version = 0;  // The highest one replaces the others.
@@ -49,7 +50,7 @@ struct ViewingRecord {
   std::uint64_t viewer_id = 0;
   bool is_crew = false;
   bool is_time_shifted = false;
-  // These two are empty in an upload.
+  // relay and region are empty in an upload; the collector fills them in.
   NodeName relay;
   std::string region;
   ClusterTime start_time;

@@ -18,7 +18,7 @@ namespace {
 using Json = nlohmann::json;
 using Records = std::span<const ViewingRecord>;
 
-// A failed relay's record ends this much before the next relay's starts, at most.
+// The longest time between the last record on a failed relay and the first on the next relay.
 constexpr Duration max_failover_gap = 5s;
 constexpr std::int64_t max_audience_sample_count = 360;
 constexpr std::array<std::string_view, 10> end_names = {
@@ -110,7 +110,8 @@ std::vector<Records> split_viewings(Records records) {
   return viewings;
 }
 
-// A viewer closes its other sessions after a denial. A trial of another relay may end last too.
+// Returns the end of the record that best explains the viewing's end. The latest record may not: a
+// viewer closes its other sessions after a denial, and a trial of another relay can end last.
 ViewingEnd find_viewing_end(Records viewing) {
   return std::ranges::max(viewing, {},
                           [](const ViewingRecord& record) {
@@ -149,8 +150,8 @@ std::string join_distinct(Records viewing, std::string ViewingRecord::* member) 
   return fmt::format("{}", fmt::join(names, " "));
 }
 
-// Returns each arrival as 1 and each departure as -1, sorted by time. It ends with the last live
-// viewer, if there was one: those of the next days would leave the show a few samples.
+// Returns each arrival as 1 and each departure as -1, sorted by time. The list ends with the last
+// live viewer, if there was one, so that later time-shifted viewers do not stretch the time axis.
 std::vector<std::pair<ClusterTime, int>> list_audience_changes(
     const std::vector<Records>& viewings) {
   std::vector<std::pair<ClusterTime, int>> changes;
@@ -238,7 +239,7 @@ void merge_records(std::vector<ViewingRecord>& records) {
   std::ranges::stable_sort(order, {}, get_record_key);
   std::vector<ViewingRecord> merged;
   for (ViewingRecord* record : order) {
-    // Another relay has admitted the viewer at once.
+    // Drops a refusal if another relay admitted the same viewer within max_failover_gap.
     while (!merged.empty() && is_refusal(merged.back().end) && !is_refusal(record->end) &&
            get_viewing_key(merged.back()) == get_viewing_key(*record) &&
            record->start_time < merged.back().end_time + max_failover_gap) {

@@ -9,7 +9,7 @@
 namespace voxcast {
 namespace {
 
-// The shards take their snapshots within this time, so one request carries all of them.
+// An upload waits this long for the other shards' snapshots, so that one request carries them all.
 constexpr Duration gathering_delay = 150ms;
 constexpr Duration retry_interval = 500ms;
 constexpr Duration request_timeout = 5s;
@@ -80,7 +80,7 @@ void ViewingUploader::handle_timeout(TimePoint now) {
     save_pending_records();
     save_time_ = no_timeout;
   }
-  // Those that have not failed lately in the order of their ranks, then those that failed first.
+  // Orders the collectors without a recent failure by rank, followed by the others by retry_time.
   std::vector<const Collector*> order;
   order.reserve(collectors_.size());
   for (const Collector& collector : collectors_) order.push_back(&collector);

@@ -12,7 +12,7 @@
 
 namespace voxcast {
 
-// Each record goes to this many collectors, so with no more than that, one has them all.
+// Each record goes to this many collectors. If the cluster has no more, each has every record.
 inline constexpr std::size_t viewing_copy_count = 3;
 
 // Returns the role whose nodes store the records: Archive, or Control in a cluster without one.
@@ -38,10 +38,10 @@ class ViewingUploader : public StateMachine {
   void add_snapshot(TimePoint now, ViewingSnapshot snapshot);
   // True if each record is on at least one collector.
   bool is_saved() const;
-  // Passes the other records to Options::save_records.
+  // Passes the records that no collector has to Options::save_records.
   void save_pending_records();
   std::size_t get_pending_size() const { return pending_size_; }
-  // Of records that no collector had, and that exceeded max_pending_size.
+  // The bytes of records that were dropped at max_pending_size before any collector had them.
   std::uint64_t get_dropped_size() const { return dropped_size_; }
 
   void handle_timeout(TimePoint now) override;

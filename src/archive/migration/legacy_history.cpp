@@ -85,8 +85,9 @@ std::vector<ShowEvent> derive_show_events(const LegacyStageRecord& stage) {
     const StageStateChange& change = changes[index];
     if (index == 1 || previous.follows_gap || changes[index - 2].state != previous.state)
       state_entry_time = previous.time;
-    // A change to Live must leave evidence even if a restored record lacks it. After a gap, no
-    // change shows that the stage has stayed off air.
+    // Stores an estimated change as an empty period. A change to Live is always stored, since a
+    // restored record may lack it. An off-air change after a gap in the history is not, since it
+    // does not prove that the stage stayed off air during the gap.
     if (change.accuracy == TimeAccuracy::Estimated &&
         (change.state == StageState::Live || !change.follows_gap))
       events.push_back(make_period_event(stage.name, {change.time, change.time, change.state}));
@@ -171,7 +172,7 @@ void find_off_air_time(StageTimeline& timeline, const StateChangeIndex& changes)
 // For an uncertain period from first_index on whose change started a show, returns a lower bound of
 // that change's interval. Otherwise returns max_interval_index.
 IntervalIndex find_earliest_start(const StageTimeline& timeline, IntervalIndex first_index) {
-  // Such a period starts in the interval after its Start.
+  // An uncertain period that starts a show begins in the interval after its Start event.
   if (first_index > 1 && timeline.boundary_indexes.contains(first_index - 1)) return first_index;
   for (const IntervalRange& start : timeline.legacy.estimated_starts) {
     if (start.first_interval_index == first_index && start.count_intervals() > 1)
@@ -189,7 +190,8 @@ ShowEvent remove_wall_time(ShowEvent event) {
 // Returns the unfinished period of record, unless its start is unknown.
 std::optional<StagePeriod> find_last_period(const LegacyStageRecord& record) {
   const std::vector<StageStateChange> changes = list_state_changes(record);
-  // A node without the cluster time withheld state_change_time, which an estimated period lacks.
+  // A node without the cluster time did not update state_change_time, so an exact change with
+  // another time has no known start. An estimated change never matches state_change_time.
   if ((changes.back().time != record.state_change_time &&
        changes.back().accuracy == TimeAccuracy::Exact) ||
       is_undated(changes, changes.size() - 1))
@@ -206,7 +208,8 @@ std::optional<StagePeriod> find_undated_end(const LegacyStageRecord& record) {
   return StagePeriod{changes[0].time, changes.size() > 1 ? changes[1].time : ClusterTime::max()};
 }
 
-// change_times has the times from which an initial or estimated state may have applied.
+// Adds periods to timeline. change_times has the times at which an initial or estimated state may
+// have begun.
 void add_periods(StageTimeline& timeline, const std::set<StagePeriod>& periods,
                  std::set<ClusterTime> change_times) {
   StateChangeIndex state_changes;

@@ -31,7 +31,8 @@ void resolve_legacy_estimates(StageTimeline& timeline,
 // Release 0.1.0 dated an end directly after the previous change if no node had the cluster time.
 // The time after such an end has no gaps or dropouts, but corrects no marks. Returns its intervals.
 std::optional<IntervalRange> find_undated_range(const StageTimeline& timeline);
-// These discard such an end if their argument shows that the stage ran after it.
+// Both discard the end of find_undated_range() if recorded_ranges or segment shows that the stage
+// ran after it.
 void check_undated_end(StageTimeline& timeline, const std::vector<IntervalRange>& recorded_ranges);
 void check_undated_end(StageTimeline& timeline, const Segment& segment);
 

@@ -180,8 +180,8 @@ Task<CandidateSelector::Survey> CandidateSelector::survey_nodes(SegmentKey key,
   co_return survey;
 }
 
-// An unresponsive encoder is not awaited if the others show that it was not the only source of
-// anything, or that the stage had tiles: a report names the frames that lack one.
+// Returns false if offers show that an unresponsive encoder was not the only source of any media,
+// or that the stage had tiles. A report lists the frames that lack a tile.
 bool CandidateSelector::should_wait_for_source(const SegmentKey& key,
                                                const std::vector<Offer>& offers) const {
   const Duration frame_interval = get_frame_interval(key.stage);
@@ -242,7 +242,7 @@ Task<Result<Segment>> CandidateSelector::read_supplement(NodeRecord encoder, Seg
   co_return segments.empty() ? std::move(*segment) : std::move(segments.back());
 }
 
-// Fetches all at once. The result has the order of offers.
+// Fetches the segments of offers concurrently, and returns them in the order of offers.
 Task<Result<std::vector<Segment>>> CandidateSelector::fetch_offers(SegmentKey key,
                                                                    std::vector<Offer> offers) {
   const bool has_tiles =

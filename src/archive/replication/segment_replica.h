@@ -14,7 +14,7 @@ class SegmentReplica {
  public:
   using StampCallback = std::function<void(const StageName&, const std::vector<StageStamp>&)>;
 
-  // handle_stamps gets those of each segment before this node commits it.
+  // handle_stamps is called with each segment's stamps before this node commits the segment.
   SegmentReplica(SegmentStore& store, ArchivePeers& peers, JobRunner& jobs,
                  StampCallback handle_stamps)
       : store_(store), peers_(peers), jobs_(jobs), handle_stamps_(std::move(handle_stamps)) {}

@@ -45,7 +45,7 @@ void ShowEventLog::add_stamps(const StageName& stage, const std::vector<StageSta
     if (known != known_stamps.end() && known->time <= stamp.time) continue;
     const ShowEvent event{{base_stage}, ShowEvent::Kind::Stamp, {}, serialize_fields(stamp)};
     add_event(event);
-    // No later run reads the segment again.
+    // The stamp is saved now, since this node does not read the segment again after a restart.
     tasks_.start_task(save_event(event));
     tasks_.start_task(publish_event(event));
   }
@@ -64,7 +64,8 @@ void ShowEventLog::record_time(TimePoint now, std::optional<ClusterTime> cluster
     }
     if (!cluster_time) continue;
     for (const auto& [id, time] : std::exchange(stage.undated_commands, {})) {
-      // A live command that is dated too early would put off-air captures on air.
+      // Only an off-air command is dated back. A live command with too early a time would put
+      // off-air captures on air.
       const StageEntry* entry = log.find_entry(id);
       const bool is_off_air = entry != nullptr && !entry->is_live();
       const ClusterTime earlier_time = std::max(*cluster_time - (now - time), run_start_time);

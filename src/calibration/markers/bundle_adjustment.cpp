@@ -67,7 +67,7 @@ bool is_spread_in_a_plane(const Correspondences& pairs, const std::vector<int>& 
          min_placement_spread_m * min_placement_spread_m;
 }
 
-// RANSAC.
+// Fits the camera's pose to pairs by RANSAC. Returns nothing with too few inliers.
 std::optional<Isometry3d> find_camera_pose(const Correspondences& pairs) {
   const int count = static_cast<int>(pairs.camera_positions.size());
   if (count < min_placement_point_count) return std::nullopt;
@@ -204,7 +204,8 @@ class BundleAdjuster {
                                 camera.camera_to_world.translation();
         const Vector3d predicted = rotation * offset;
         const Vector3d measured = camera.correct_depth(term.observation->position_m);
-        // Linear in predicted, so a false marker behind the camera cannot divide by zero.
+        // The projection is linearized at measured, not predicted, so that a false marker behind
+        // the camera causes no division by zero.
         const double scale = camera.focal_length_px / measured.z();
         Matrix3d projection;
         projection << scale, 0, -scale * measured.x() / measured.z(), 0, scale,
@@ -230,7 +231,7 @@ class BundleAdjuster {
         depth_errors_m.push_back(std::abs(term.residual.z()));
       }
     }
-    // The points' own coordinates absorb a part of the errors.
+    // Corrects for the degrees of freedom that the fit spends on the points' coordinates.
     const double absorbed_ratio = 3.0 * std::ssize(points_) / std::ssize(pixel_errors);
     const double pixel_deviation =
         std::max(min_pixel_deviation, deviations_per_median * select_median(pixel_errors) /
@@ -274,7 +275,8 @@ class BundleAdjuster {
     return hessian_.block<ParameterCount, ParameterCount>(row.get_offset(), column.get_offset());
   }
 
-  // A rigid motion of everything, or a change of the unit, alters no residual. Both are fixed.
+  // Adds the cameras' priors, and fixes the gauge: a rigid motion of the whole scene, or a change
+  // of its scale, changes no residual.
   void add_priors() {
     MatrixXd gauge = MatrixXd::Zero(size_, 7);
     double scale_error_sum = 0;
@@ -358,7 +360,7 @@ void adjust_bundle(std::vector<BundleCamera>& cameras, std::vector<BundlePoint>&
     place_points(cameras, points);
   } while (place_next_camera(cameras, points));
   BundleAdjuster(cameras, points).run_iterations();
-  // A point that only one camera sees follows that camera.
+  // A point with one observation is recomputed from the adjusted pose of its camera.
   for (BundlePoint& point : points) {
     if (point.observations.size() != 1) continue;
     const BundleCamera& camera = cameras[point.observations[0].camera_index];

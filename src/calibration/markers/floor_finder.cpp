@@ -61,14 +61,15 @@ bool lies_on_floor(const std::vector<Vector3d>& samples, double board_radius_m) 
   return floor_count >= std::max(min_floor_sample_count, lower_count);
 }
 
-// Returns the coefficients of y = a x + b z + c. The fit spreads outward as it gets more exact.
+// Returns the coefficients of y = a x + b z + c. The first iterations use only the samples near the
+// board, and the later ones all within max_floor_radius_m.
 Vector3d fit_floor(const std::vector<Vector3d>& samples, double board_radius_m) {
   Vector3d plane = Vector3d::Zero();
   double tolerance_m = max_board_height_m;
   for (int iteration = 0; iteration < floor_iteration_count; ++iteration) {
     const double radius_m =
         iteration < 2 ? board_radius_m + floor_check_distance_m : max_floor_radius_m;
-    // The board's own slope decides if the samples lie on a line.
+    // Regularizes a and b toward 0, the board's own slope, in case the samples are collinear.
     Eigen::Matrix3d products = Vector3d(0.1, 0.1, 0).asDiagonal();
     Vector3d sums = Vector3d::Zero();
     std::vector<const Vector3d*> inliers;

@@ -12,7 +12,7 @@ BoardCells make_board_cells() {
   BoardCells cells{};
   apriltag_family_t* const family = tag16h5_create();
   for (int id = 0; id < marker_count; ++id) {
-    // Of the black square, inside one cell of white margin.
+    // The top left cell of the marker's black square, which has a white margin of one cell.
     const int first_row = id / marker_column_count * marker_pitch_cells + 1;
     const int first_column = id % marker_column_count * marker_pitch_cells + 1;
     for (int row = 0; row < family->width_at_border; ++row)

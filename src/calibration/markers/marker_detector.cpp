@@ -163,7 +163,7 @@ struct MarkerDetector::Library {
 };
 
 MarkerDetector::MarkerDetector() : library_(std::make_unique<Library>()) {
-  // With 16 bits, a corrected code is too often not a marker.
+  // Error correction is off, since it gives too many false positives with 16-bit codes.
   apriltag_detector_add_family_bits(library_->detector.get(), library_->family.get(), 0);
   library_->detector->quad_decimate = 1;
   library_->detector->refine_edges = false;

@@ -20,7 +20,7 @@ constexpr double min_depth_m = 0.1, max_distance_m = 100;
 constexpr double max_residual_px = 0.6, max_residual_m = 0.03;
 constexpr double precise_position_deviation_m = 0.002 / 3, precise_rotation_deviation_deg = 0.1 / 3;
 constexpr double usable_position_deviation_m = 0.01, usable_rotation_deviation_deg = 0.3;
-// With fewer, the residuals are too few to estimate the noise.
+// A camera with fewer shared points has too few residuals for an estimate of its noise.
 constexpr int min_shared_point_count = 30;
 
 Vector3d to_vector(const Position3& position) { return {position[0], position[1], position[2]}; }
@@ -66,7 +66,8 @@ std::vector<BundlePoint> collect_points(const std::vector<MarkerReport>& cameras
       if (previous[id]) points[id].observations.push_back({index, *previous[id], Vector3d::Zero()});
     }
     for (const auto& [instant_index, id, position, velocity] : cameras[index].sightings) {
-      // A board that stands still repeats the same errors, which would count as independent.
+      // Skips the sightings of a board at rest, whose errors are correlated but would count as
+      // independent.
       if (previous[id] && (to_vector(position) - *previous[id]).norm() < max_rest_motion_m)
         continue;
       previous[id] = to_vector(position);

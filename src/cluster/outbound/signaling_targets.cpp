@@ -9,11 +9,11 @@
 namespace voxcast {
 namespace {
 
-// The roots, and the relays that replace them.
+// The relays that are signaled for each stage and region: the roots and their replacements.
 constexpr std::size_t regular_relay_count = 2 * roots_per_region;
-// For a stage that is assigned to the encoder.
+// The same count for a stage that is assigned to this encoder.
 constexpr std::size_t assigned_relay_count = 2 * regular_relay_count;
-// By then, every relay that lacks a parent has connected.
+// A whole region is signaled for this long, which lets every relay without a parent connect.
 constexpr Duration region_signaling_duration = 30s;
 
 }  // namespace

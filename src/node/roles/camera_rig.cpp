@@ -14,7 +14,8 @@ namespace voxcast {
 namespace {
 
 constexpr const char* pose_file_name = "pose.json";
-// Exceeds the version of any correction that an encoder still proposes for the previous pose.
+// A new pose raises the correction's version by this, beyond any version that an encoder may still
+// propose for the previous pose.
 constexpr std::uint32_t pose_change_version_step = 16;
 
 // Returns false, and makes pose valid, if it is unknown.
@@ -163,7 +164,8 @@ void CameraRig::restore_pose() {
     spdlog::warn("{}: {}", pose_file_name, pose.error().message);
 }
 
-// It waits for the disk, so that the operator learns of a failure. The stage is not live then.
+// Blocks until the pose is on disk, so that the operator sees a failure. The stage is not live
+// then.
 Status CameraRig::store_pose(const std::string& text) {
   const Result<std::optional<MarkerPose>> pose = parse_pose(text);
   VOXCAST_RETURN_IF_ERROR(pose);

@@ -6,7 +6,8 @@
 namespace voxcast {
 namespace {
 
-// Outlasts the timeout of the operator's request to another rig.
+// Tracking continues this long after a request. That exceeds the operator's timeout for another
+// rig, which can delay the next request.
 constexpr Duration request_lease = 10s;
 constexpr std::size_t max_sighting_count = marker_count * (request_lease / marker_instant_interval);
 

@@ -13,7 +13,7 @@ namespace {
 
 constexpr const char* database_file_name = "viewings.sqlite";
 constexpr const char* pending_file_name = "pending_viewings";
-// Precedes the records in that file, and changes with the wire form of ViewingRecord.
+// The prefix of pending_file_name's contents. Change it with the wire form of ViewingRecord.
 constexpr std::string_view pending_file_version = "1:";
 // The shards notice the last departures within one maintenance interval.
 constexpr Duration last_snapshot_delay = 150ms;

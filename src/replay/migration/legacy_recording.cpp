@@ -5,8 +5,8 @@
 namespace voxcast {
 namespace {
 
-// Shorter than the step of a timebase that restarts, which a command with an estimated time
-// implies.
+// A command has an estimated time only if the timebase restarted, and the step of such a restart
+// exceeds this.
 constexpr Duration max_recording_pause = 2s;
 
 // Returns the time up to which the recording of range is continuous and marked as on air.
@@ -23,7 +23,7 @@ Result<ClusterTime> find_end_of_on_air_marks(ArchiveReader& reader, const Replay
       end_time = time;
       return stop;
     }
-    // A supplement may have later captures of the interval.
+    // The whole interval counts, since a supplement may have later captures of it.
     end_time = get_interval_start(id.key.interval_index + 1);
     return {};
   });
