@@ -20,6 +20,8 @@ struct RelayOptions {
   PartCache* part_cache = nullptr;  // Optional. It must outlive the relay too.
   // Optional. Each shard calls it on its own thread.
   std::function<void(ViewingSnapshot)> handle_viewing_snapshot = {};
+  // Optional, and called likewise. Returns a cap on each viewer's rate, or 0 for none.
+  std::function<double()> get_rate_cap_mbps = {};
 };
 
 }  // namespace voxcast

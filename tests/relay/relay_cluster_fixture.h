@@ -48,10 +48,10 @@ class RelayClusterFixture : public testing::Test {
     const TimebaseOptions timebase{.wall_clock_offset = 1000h};
     LogReplica& log = load_log(name);
     if (host.record.role == Role::Relay) {
-      relays[name] =
-          std::make_unique<RelayNode>(host, verifier,
-                                      RelayOptions{name, admission, timebase, ++run_count_, &log,
-                                                   nullptr, handle_viewing_snapshot});
+      relays[name] = std::make_unique<RelayNode>(
+          host, verifier,
+          RelayOptions{name, admission, timebase, ++run_count_, &log, nullptr,
+                       handle_viewing_snapshot, [this] { return machine_cap_mbps; }});
       attach_handler(name, *relays[name]);
     } else {
       encoders[name] = std::make_unique<EncoderNode>(
@@ -173,6 +173,7 @@ class RelayClusterFixture : public testing::Test {
   TableVerifier verifier;
   Membership membership{.stages = {{.name = "main"}}};
   AdmissionOptions admission;
+  double machine_cap_mbps = 0;  // See RelayOptions::get_rate_cap_mbps.
   std::function<void(ViewingSnapshot)> handle_viewing_snapshot;
   std::vector<Cue> repeated_cues;  // In every base layer, whatever the encoder knows.
   int full_layer_count = 4;

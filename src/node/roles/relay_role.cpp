@@ -14,6 +14,7 @@
 #include "node/web_assets.h"
 #include "runtime/clock.h"
 #include "runtime/file.h"
+#include "runtime/machine_governor.h"
 #include "security/tickets.h"
 
 namespace voxcast {
@@ -95,6 +96,8 @@ Status run_relay_role(RoleHost& host) {
   VOXCAST_RETURN_IF_ERROR(rewind);
   RelayOptions options = make_relay_options(host, viewings);
   options.part_cache = &(*rewind)->get_cache();
+  MachineGovernor governor;
+  options.get_rate_cap_mbps = [&governor] { return governor.get_rate_cap_mbps(); };
   ThreadedRelay relay(process.get_loop(), process.get_network(),
                       host.get_connectivity().get_transport(), **verifier, options);
   VOXCAST_RETURN_IF_ERROR(relay.start_threads(process.get_node().relay.thread_count));
@@ -105,6 +108,9 @@ Status run_relay_role(RoleHost& host) {
   TaskGroup tasks;
   serve_status_group(process.get_network(), timer, tasks);
   process.get_loop().add_state_machine(timer);
+  const auto governor_timer = process.get_loop().start_periodic_timer(
+      MachineGovernor::update_interval,
+      [&governor](TimePoint now) { governor.add_sample(now, read_machine_load()); });
   host.run_role(
       node,
       [&](TimePoint now) {
@@ -120,6 +126,7 @@ Status run_relay_role(RoleHost& host) {
         return description;
       },
       [&] { return viewings.poll_last_uploads(); });
+  process.get_loop().cancel_timer(governor_timer);
   process.get_loop().remove_state_machine(timer);
   return {};
 }

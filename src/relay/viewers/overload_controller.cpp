@@ -71,6 +71,7 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
   const double cpu_budget_mbps =
       cpu_.get_rate_fraction() * sum_streams(streams, &StreamSample::demand_mbps);
   cpu_rate_limit_mbps_ = compute_fair_rate_limit(streams, cpu_budget_mbps);
+  if (get_rate_cap_mbps_) rate_cap_mbps_ = get_rate_cap_mbps_();
   fan_out_.set_paced(egress_.is_congested());
   if (egress_.has_loss()) fan_out_.shuffle_streams(random_);
   apply_limits_to_sessions();
@@ -84,6 +85,9 @@ void OverloadController::apply_limits(const ViewerSession& session) const {
   sender.set_frame_batching(is_batched);
   sender.set_cpu_bound(is_batched && cpu_.get_load() >= min_cpu_bound_load &&
                        !egress_.is_congested() && !egress_.has_loss());
+  const auto [low_cap_mbps, high_cap_mbps] =
+      std::minmax(rate_cap_mbps_, session.parts.rate_cap_mbps);
+  sender.set_rate_cap(low_cap_mbps > 0 ? low_cap_mbps : high_cap_mbps);
   const double base_layer_mbps = session.sender_status.base_layer_mbps;
   const double egress_limit_mbps = session.path_loss.is_lossless()
                                        ? egress_.get_lossless_rate_limit_mbps(base_layer_mbps)

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <limits>
+#include <utility>
 
 #include "relay/viewers/cpu_governor.h"
 #include "relay/viewers/egress_governor.h"
@@ -13,8 +15,14 @@ namespace voxcast {
 // sessions: detail falls first, then frames are skipped. Everything else reads its one RelayLoad.
 class OverloadController {
  public:
-  OverloadController(Transport& transport, FanOut& fan_out, SessionMap& sessions, Random random)
-      : transport_(transport), fan_out_(fan_out), sessions_(sessions), random_(random) {}
+  // get_rate_cap_mbps is as in RelayOptions.
+  OverloadController(Transport& transport, FanOut& fan_out, SessionMap& sessions, Random random,
+                     std::function<double()> get_rate_cap_mbps)
+      : transport_(transport),
+        fan_out_(fan_out),
+        sessions_(sessions),
+        random_(random),
+        get_rate_cap_mbps_(std::move(get_rate_cap_mbps)) {}
 
   // Call at least every 100 ms. layer_count is the number of layers at full detail. Returns true if
   // the layer limit has changed.
@@ -45,6 +53,8 @@ class OverloadController {
   FanOut& fan_out_;
   SessionMap& sessions_;
   Random random_;
+  std::function<double()> get_rate_cap_mbps_;
+  double rate_cap_mbps_ = 0;  // Its last result.
   CpuGovernor cpu_;
   EgressGovernor egress_;
   double cpu_rate_limit_mbps_ = std::numeric_limits<double>::infinity();

@@ -46,6 +46,22 @@ TEST_F(RateCapTest, TheLowerCapApplies) {
   EXPECT_NEAR(measure_mbps(), 2, 1);
 }
 
+TEST_F(RateCapTest, TheMachinesCapLowersATicketsCapAndNeverRaisesIt) {
+  join_with_cap(5000);
+  machine_cap_mbps = 9;
+  EXPECT_NEAR(measure_mbps(), 4, 1);
+  machine_cap_mbps = 3;
+  EXPECT_NEAR(measure_mbps(), 2, 1);
+  machine_cap_mbps = 0;
+  EXPECT_NEAR(measure_mbps(), 4, 1);
+}
+
+TEST_F(RateCapTest, TheMachinesCapAppliesToAViewerWithoutAnother) {
+  join_with_cap(0);
+  machine_cap_mbps = 5;
+  EXPECT_NEAR(measure_mbps(), 4, 1);
+}
+
 TEST_F(RateCapTest, ATicketsCapSurvivesAFailover) {
   const std::string resume_token = join_with_cap(5000).response->resume_token;
   kill_node("relay-0");
