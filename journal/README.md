@@ -155,4 +155,5 @@ Each bug's cause and fix has an entry in [bugs/](bugs/README.md).
 | [outbound-only-venue](outbound-only-venue.md) | Reaching encoders and rigs behind NAT |
 | [alarms](alarms.md) | One definition for the dashboard, `status` and Prometheus |
 | [correctness-cost](correctness-cost.md) | What the fixes of 0.2.0 cost together |
+| [release-check](release-check.md) | 0.3.0 against the data, programs and docs of 0.2.0, and as a new user meets it |
 | [test-review](test-review.md) | Review of changed tests |

@@ -1,5 +1,7 @@
 #include "cli/viewer_arguments.h"
 
+#include <filesystem>
+
 #include <fmt/core.h>
 
 #include "config/config_file.h"
@@ -25,7 +27,15 @@ Status apply_local_defaults(ViewerArguments& arguments, ViewerOptions& viewer) {
     viewer.relay_addresses = config->get_advertised_addresses(Role::Relay);
   if (arguments.ca_certificate_path.empty())
     arguments.ca_certificate_path = credentials.get_ca_certificate();
-  if (!has_ticket) arguments.ticket_path = credentials.get_demo_ticket();
+  if (has_ticket) return {};
+  arguments.ticket_path = credentials.get_demo_ticket();
+  // Only `voxcast up` writes the demo ticket.
+  if (std::error_code error; !std::filesystem::exists(arguments.ticket_path, error) && !error) {
+    return make_error(ErrorCode::NotFound,
+                      fmt::format("{} does not exist: give --ticket or --ticket-file; `voxcast "
+                                  "ticket --stage NAME` issues a ticket",
+                                  arguments.ticket_path));
+  }
   return {};
 }
 

@@ -50,7 +50,8 @@ std::string format_stage_settings_json(const StageRecord& stage) {
   settings.insert("priority_boxes", toml::array());
   std::ostringstream text;
   text << toml::json_formatter(settings);
-  return text.str();
+  // toml++ prints 17 digits of each number, and nlohmann::json the fewest that identify it.
+  return Json::parse(text.str()).dump();
 }
 
 Status apply_stage_settings_json(std::string_view text, StageRecord& stage) {

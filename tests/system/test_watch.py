@@ -135,3 +135,9 @@ def test_returns_after_nineteen_of_twenty_relays_stop(new_cluster):
     wait_until(lambda: (report := read_report())["frame_count"] and report["relay"] == survivor["name"])
     watch.send_signal(signal.SIGINT)
     print("freeze_max_ms:", read_json_lines(watch.stdout.read())[-1]["freeze_max_ms"])
+
+
+def test_a_cluster_without_a_demo_ticket_says_how_to_get_a_ticket(new_cluster):
+    new_cluster.run_command("init", "--directory", new_cluster.directory, "--rigs", 1)
+    result = new_cluster.run_command("watch", "--duration", 1, check=False)
+    assert result.returncode == 1 and "`voxcast ticket --stage NAME`" in result.stderr
