@@ -53,6 +53,10 @@ StreamTap::StreamTap(TimePoint now, Transport& transport, Membership membership,
                             TimePoint now,
                             const SharedLayer& layer) { handle_layer(now, name, *layer); },
         .handle_audio = [](TimePoint, const AudioPacket&) {}};
+    TileTap& tile_tap =
+        tile_taps_
+            .try_emplace(stage.name, transport, membership, stage.name, callbacks.handle_layer)
+            .first->second;
     const auto add_subscriber = [&](const std::set<NodeName>& source_names,
                                     SubscriptionLevel level) {
       StageSubscriber& subscriber = *subscribers_.emplace_back(std::make_unique<StageSubscriber>(
@@ -66,7 +70,7 @@ StreamTap::StreamTap(TimePoint now, Transport& transport, Membership membership,
     }
     for (const NodeRecord* encoder : rank_nodes(membership, Role::Encoder, stage.name)) {
       if (std::ranges::count(compute_assigned_stages(membership, encoder->name), stage.name) > 0) {
-        add_subscriber({encoder->name}, SubscriptionLevel::Base);
+        encoder_subscribers_[add_subscriber({encoder->name}, SubscriptionLevel::Base)] = &tile_tap;
       }
     }
   }
@@ -81,11 +85,19 @@ void StreamTap::set_start_time(const StageName& stage, TimePoint time) {
 void StreamTap::handle_connected(TimePoint now, ConnectionId connection, const PeerInfo& peer) {
   timebase_.handle_connected(now, connection, peer);
   for (const auto& subscriber : subscribers_) subscriber->handle_connected(now, connection, peer);
+  for (auto& [stage, tap] : tile_taps_) tap.handle_connected(now, connection);
 }
 
 void StreamTap::handle_message(TimePoint now, ConnectionId connection, ByteSpan message) {
+  for (auto& [stage, tap] : tile_taps_) {
+    if (tap.handle_message(now, connection, message)) return;
+  }
   for (const auto& subscriber : subscribers_) {
-    if (subscriber->handle_message(now, connection, message)) return;
+    if (!subscriber->handle_message(now, connection, message)) continue;
+    if (const auto list = parse_message<TileEncoderList>(message);
+        list && encoder_subscribers_.contains(subscriber.get()))
+      encoder_subscribers_[subscriber.get()]->add_encoders(now, *list);
+    return;
   }
   timebase_.handle_message(now, connection, message);
 }
@@ -93,6 +105,7 @@ void StreamTap::handle_message(TimePoint now, ConnectionId connection, ByteSpan 
 void StreamTap::handle_closed(TimePoint now, ConnectionId connection, const Error&) {
   timebase_.handle_closed(now, connection);
   for (const auto& subscriber : subscribers_) subscriber->handle_closed(now, connection);
+  for (auto& [stage, tap] : tile_taps_) tap.handle_closed(now, connection);
 }
 
 void StreamTap::handle_timeout(TimePoint now) {
@@ -102,6 +115,12 @@ void StreamTap::handle_timeout(TimePoint now) {
         .mapped()
         ->set_level(now, SubscriptionLevel::AllLayers);
   }
+  for (auto& [stage, tap] : tile_taps_) tap.handle_timeout(now);
+  // Only the assigned encoders list the tile encoders to the tap, and both may have failed.
+  for (const auto& [stage, subscriber] : relay_subscribers_) {
+    subscriber->set_tile_layer_limits(
+        now, TileLayerLimits(tile_taps_.at(stage).has_links() ? 0 : max_layer_count));
+  }
   for (const auto& subscriber : subscribers_) subscriber->handle_timeout(now);
 }
 
@@ -110,6 +129,7 @@ TimePoint StreamTap::get_next_timeout() const {
   if (!pending_starts_.empty()) timeout = std::min(timeout, pending_starts_.begin()->first);
   for (const auto& subscriber : subscribers_)
     timeout = std::min(timeout, subscriber->get_next_timeout());
+  for (const auto& [stage, tap] : tile_taps_) timeout = std::min(timeout, tap.get_next_timeout());
   return timeout;
 }
 

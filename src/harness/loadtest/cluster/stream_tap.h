@@ -2,12 +2,14 @@
 
 #include "backbone/stage_subscriber.h"
 #include "cluster/timebase.h"
+#include "harness/loadtest/cluster/tile_tap.h"
 
 namespace voxcast {
 
 // Follows the cluster timebase and subscribes as an archive node could, without being a member of
 // the cluster. It takes fine layers from relays, so that it gets the streams that viewers get and
 // makes no standby encoder compute them, and only base layers from encoders.
+// Tiles come from their encoders: each root would otherwise send the tap all of them.
 class StreamTap : public ConnectionHandler {
  public:
   static constexpr const char* node_name = "loadtest-tap";
@@ -32,6 +34,8 @@ class StreamTap : public ConnectionHandler {
   Timebase timebase_;
   std::vector<std::unique_ptr<StageSubscriber>> subscribers_;
   std::multimap<StageName, StageSubscriber*> relay_subscribers_;
+  std::map<StageName, TileTap> tile_taps_;
+  std::map<const StageSubscriber*, TileTap*> encoder_subscribers_;  // With their stage's tap.
   std::multimap<TimePoint, StageSubscriber*> pending_starts_;
 };
 
