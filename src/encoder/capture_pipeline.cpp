@@ -122,6 +122,7 @@ class CapturePipeline::Implementation {
     FineLayerJob encode_layers;
     ClusterTime capture_time;
     Duration prior_duration;
+    bool is_tile = false;
   };
 
   void bin_image(RigImage image) {
@@ -157,7 +158,8 @@ class CapturePipeline::Implementation {
     const Duration duration = job.prior_duration + (get_monotonic_time() - start_time);
     const bool has_fine_layers = result && *result;
     if (has_fine_layers) {
-      fine_worker_.submit_job({std::move(*result), job.parameters.capture_time, duration},
+      fine_worker_.submit_job({std::move(*result), job.parameters.capture_time, duration,
+                               job.parameters.tile.has_value()},
                               {.queue_capacity = max_queued_frame_count});
     }
     const std::lock_guard lock(mutex_);
@@ -166,7 +168,8 @@ class CapturePipeline::Implementation {
   }
 
   void encode_fine_layers(const FineJob& job) {
-    lower_thread_priority();
+    // A tile's layer 0 is useless alone, so the next frame must not delay these layers.
+    if (!job.is_tile) lower_thread_priority();
     apply_media_priority(MediaPriority::FineLayers);
     const TimePoint start_time = get_monotonic_time();
     if (newest_capture_time_.load() <= job.capture_time + max_fine_layer_lag)
