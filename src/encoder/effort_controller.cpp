@@ -168,7 +168,11 @@ void EffortController::record_delay(TimePoint now, Duration socket_delay, Durati
   if (delay <= max_delay) {
     overload_duration_ = std::max(overload_duration_ - elapsed, 0us);
   } else if (last_delay_ > max_delay && delay >= last_delay_) {
-    overload_duration_ += elapsed;
+    // Stalls and slow frames cause many small excesses, while a queue soon grows past them.
+    const Duration excess_delay = level_ < last_fused_level
+                                      ? std::min(delay - max_delay, excess_delay_per_level)
+                                      : excess_delay_per_level;
+    overload_duration_ += elapsed * excess_delay.count() / excess_delay_per_level.count();
   }
   if (delay > std::min(max_delay, effort_levels[std::max(level_ - 1, 0)].max_delay))
     next_raise_time_ = now + probe_interval;
