@@ -25,7 +25,7 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION video)
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Cluster nodes, operator commands, the browser viewer and the C API.")
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server, libtcmalloc-minimal4")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "ffmpeg, libfaketime") # For `voxcast render`, and clock_step in `voxcast loadtest`.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "alsa-utils") # For voxcast-audio@.service.
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

@@ -338,7 +338,8 @@ void BackbonePublisher::update_subscription(const Stage& stage, Subscription& su
                          .is_overloaded = layer_limit_ < max_layer_count,
                          .source_state = stage.source_state,
                          .stage_state = stage.state,
-                         .rig_contact = stage.rig_contact};
+                         .rig_contact = stage.rig_contact,
+                         .is_busy = is_busy_};
   send_control_message(transport_, subscription.connection, subscription.status);
 
   // A subscriber's log only grows, so a confirmation holds also once it has a later command.

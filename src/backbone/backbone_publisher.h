@@ -55,6 +55,8 @@ class BackbonePublisher : public StateMachine {
   // While true, a relay of the tree that subscribes to the base layer gets all layers up to its
   // layer_limit, so that it holds whole frames when it fails over to this node.
   void set_offers_all_layers(const StageName& name, bool offers_all_layers);
+  // Sets PublisherStatus::is_busy, from the next answer on.
+  void set_busy(bool is_busy) { is_busy_ = is_busy; }
   // For a base encoder: tells the subscribers which encoders the plan lists.
   void set_tile_plan(TimePoint now, const TilePlan& plan);
   void publish_layer(TimePoint now, ClusterTime cluster_now, const StageName& name,
@@ -168,6 +170,7 @@ class BackbonePublisher : public StateMachine {
   std::map<StageName, Stage> stages_;
   std::map<ConnectionId, Subscription> subscriptions_;
   bool is_draining_ = false;
+  bool is_busy_ = false;
   int layer_limit_ = max_layer_count;
   TimePoint send_time_ = no_timeout;
   std::deque<std::pair<ConnectionId, TileId>> tile_queue_;  // The senders that have work.

@@ -6,6 +6,7 @@
 
 #include "cli/cluster_options.h"
 #include "config/config_file.h"
+#include "encoder/heap_reserve.h"
 #include "node/enrollment/enrolled_relay.h"
 #include "node/roles/control_role.h"
 #include "node/roles/roles.h"
@@ -47,6 +48,7 @@ Error execute_realsense_driver(const RoleOptions& options) {
 }
 
 Status run_node(const RoleOptions& options, Role role) {
+  if (role == Role::Encoder) restart_with_tcmalloc();
   const Result<ClusterConfig> config = load_config(options.config_path);
   VOXCAST_RETURN_IF_ERROR(config);
   if (const NodeConfig* node = config->find_node(options.name);

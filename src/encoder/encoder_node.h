@@ -77,6 +77,8 @@ class EncoderNode : public ConnectionHandler, private BackbonePublisher::Listene
       timing_log_.record_fusion(timebase_.get_cluster_time(now), name, capture_time);
   }
 
+  // While true, subscribers that get all layers from another encoder do not return to this one.
+  void set_busy(bool is_busy) { publisher_.set_busy(is_busy); }
   // Asks subscribers to move, and keeps serving until they have.
   void start_drain(TimePoint now);
   // Stays false while a subscriber has nowhere else to go, so the host also needs a timeout.

@@ -1,21 +1,23 @@
 #include "encoder/heap_reserve.h"
 
+#include <dlfcn.h>
 #include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdint>
 #include <cstdlib>
-#include <cstring>
-#include <vector>
+#include <string>
+
+#include "runtime/process_restart.h"
 
 namespace voxcast {
 namespace {
 
 constexpr int max_mmap_threshold = 32 << 20;  // glibc's limit.
 constexpr int max_free_heap_size = 1024 << 20;
-constexpr std::size_t block_size = 16 << 20;
+constexpr std::size_t huge_page_size = 2 << 20;
+constexpr const char* restart_variable = "VOXCAST_ALLOCATOR_SELECTED";
 
 }  // namespace
 
@@ -27,17 +29,38 @@ void configure_heap(bool is_shared) {
   if (!is_shared) mallopt(M_TOP_PAD, 2 * max_mmap_threshold);
 }
 
-void prefault_heap(std::size_t size) {
+void restart_with_tcmalloc() {
+  // The path is empty in a build with a sanitizer, which has its own allocator.
+  const std::string library_path = VOXCAST_TCMALLOC_LIBRARY;
+  if (std::getenv(restart_variable) != nullptr || access(library_path.c_str(), R_OK) != 0) return;
+  const char* const preloaded = std::getenv("LD_PRELOAD");
+  restart_process({{restart_variable, "1"},
+                   {"LD_PRELOAD", preloaded ? library_path + ":" + preloaded : library_path},
+                   {"TCMALLOC_RELEASE_RATE", "0"},  // Free pages stay resident.
+                   {"TCMALLOC_LARGE_ALLOC_REPORT_THRESHOLD", std::to_string(1ULL << 40)}});
+}
+
+bool is_tcmalloc_active() {
+  return dlsym(RTLD_DEFAULT, "tc_malloc") == dlsym(RTLD_DEFAULT, "malloc");
+}
+
+std::span<std::byte> reserve_heap(std::size_t size) {
+  if (!is_tcmalloc_active()) return {};
   const std::size_t memory_size = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  std::vector<void*> blocks(std::min(size, memory_size / 4) / block_size);
-  for (void*& block : blocks) {
-    block = std::malloc(block_size);  // Aligned blocks would have gaps between them.
-    if (block == nullptr) break;
-    const std::size_t page_offset = reinterpret_cast<std::uintptr_t>(block) % sysconf(_SC_PAGESIZE);
-    madvise(static_cast<std::byte*>(block) - page_offset, block_size + page_offset, MADV_HUGEPAGE);
-    explicit_bzero(block, block_size);
-  }
-  for (void* block : blocks) std::free(block);
+  size = std::min(size, memory_size / 4) / huge_page_size * huge_page_size;
+  // The result outlives the block, of which only the addresses are used.
+  void* const volatile block = std::aligned_alloc(huge_page_size, size);
+  if (block == nullptr) return {};
+  const std::span reserve(static_cast<std::byte*>(block), size);
+  madvise(reserve.data(), size, MADV_HUGEPAGE);
+  std::free(block);
+  return reserve;  // NOLINT(clang-analyzer-unix.Malloc)
+}
+
+void prefault_heap(std::span<std::byte> reserve) {
+  // Each call holds a lock for which a thread that maps memory would wait.
+  for (std::size_t offset = 0; offset < reserve.size(); offset += huge_page_size)
+    madvise(&reserve[offset], huge_page_size, MADV_POPULATE_WRITE);
 }
 
 }  // namespace voxcast

@@ -1,21 +1,27 @@
 #pragma once
 
 #include <cstddef>
+#include <span>
 
+// The first frame of a larger scene grows many buffers on many threads, and would spend most of its
+// time in page faults. An encoder therefore keeps resident memory ready in its allocator. glibc's
+// can share such memory between threads only under one lock, so an encoder uses TCMalloc.
+// journal/encoder-allocator.md has the measurements.
 namespace voxcast {
 
-// The first frame of a larger scene grows many buffers, and would spend most of its time in page
-// faults. These two functions keep touched memory ready in the allocator of the whole process.
-
-// Keeps the heap from shrinking. If is_shared, all threads use one heap, so that any of them gains
-// from prefault_heap(); on a large stage its lock and its free lists then cost a quarter of the
-// encoding time (journal/rig-reading.md). Call it before starting the threads.
+// Keeps glibc's heaps from shrinking. If is_shared, all threads use one heap.
 void configure_heap(bool is_shared);
 
-// Enough for three performers at 4 mm, and for a tile at 2 mm with a backlog.
-inline constexpr std::size_t stage_heap_size = 112 << 20, tile_heap_size = 704 << 20;
-// Touches size bytes, or a quarter of the machine's memory. In a virtual machine, each 200 MiB can
-// take a second.
-void prefault_heap(std::size_t size = stage_heap_size);
+// Restarts the process with TCMalloc as its allocator, unless it has been restarted already, the
+// library is missing or the build has a sanitizer. Call it before the process has a second thread.
+void restart_with_tcmalloc();
+bool is_tcmalloc_active();
+
+// Grows TCMalloc's heap by size bytes, or a quarter of the machine's memory, without touching them.
+// Returns their addresses, which the allocator owns; none unless is_tcmalloc_active().
+std::span<std::byte> reserve_heap(std::size_t size);
+// Makes the pages of reserve resident without changing their content, so other threads may use them
+// meanwhile. In a virtual machine, each 200 MiB can take a second. It needs Linux 5.14.
+void prefault_heap(std::span<std::byte> reserve);
 
 }  // namespace voxcast

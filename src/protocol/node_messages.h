@@ -163,10 +163,13 @@ struct PublisherStatus {
   SourceState source_state = SourceState::Disconnected;
   StageStateVersion stage_state;
   RigContact rig_contact = RigContact::Unneeded;
+  // From an encoder: more layers would slow it or its machine, so a subscriber that has them from
+  // another encoder should stay there.
+  bool is_busy = false;
   static auto get_fields(auto& self) {
     return std::tie(self.sequence_number, self.request_sequence_number, self.is_accepted,
                     self.is_draining, self.is_overloaded, self.source_state, self.stage_state,
-                    self.rig_contact);
+                    self.rig_contact, self.is_busy);
   }
 };
 

@@ -35,6 +35,25 @@ TEST_F(EncoderNodeTest, NextRankStandsByUntilTheFailedEncoderReturns) {
   EXPECT_TRUE(get_running_stages(2).empty());
 }
 
+TEST_F(EncoderNodeTest, ABusyEncoderGetsSubscribersBackOnlyIfTheOtherLacksDetail) {
+  start_cluster(2, 1);
+  add_viewer("relay-0");
+  network.run_for(1s);
+  const NodeName primary = get_ranked_name(Role::Encoder, 0);
+  kill_node(primary);
+  network.run_for(500ms);
+  start_node(primary);
+  encoders[primary]->set_busy(true);
+  for (int step = 0; step < 25; ++step) {
+    network.run_for(200ms);
+    for (const EncoderStageStatus& stage : get_running_stages(0)) ASSERT_EQ(stage.layer_limit, 1);
+  }
+  encoder_behaviors[get_ranked_name(Role::Encoder, 1)].max_layer_count = 2;
+  network.run_for(3s);
+  EXPECT_EQ(get_running_stages(0).at(0).layer_limit, max_layer_count);
+  EXPECT_EQ(get_running_stages(1).at(0).layer_limit, 1);
+}
+
 TEST_F(EncoderNodeTest, FullEncoderRefusesAStandbyButNotAnOnlySource) {
   membership.stages = {{.name = "a"}, {.name = "b"}, {.name = "c"}};
   start_cluster(6, 1);

@@ -5,7 +5,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <future>
+#include <iostream>
+#include <vector>
 
 #include <gtest/gtest.h>
 
@@ -23,17 +26,21 @@ double measure_resident_fraction_of_new_buffer() {
 }
 
 void exit_with_reserve_status() {
-  configure_heap(/*is_shared=*/true);
-  prefault_heap();
+  restart_with_tcmalloc();
+  const std::span<std::byte> reserve = reserve_heap(64 << 20);
+  const std::vector<char> early_buffer(4 << 20, 'x');
+  prefault_heap(reserve);
   const double fraction =
       std::async(std::launch::async, measure_resident_fraction_of_new_buffer).get();
   std::cerr << "resident fraction " << fraction;
-  std::_Exit(fraction > 0.9 ? EXIT_SUCCESS : EXIT_FAILURE);
+  const bool is_intact = std::ranges::count(early_buffer, 'x') == std::ssize(early_buffer);
+  std::_Exit(fraction > 0.9 && is_intact ? EXIT_SUCCESS : EXIT_FAILURE);
 }
 
-// Runs in a new process, because configure_heap() must precede the first thread.
+// Runs in a new process, which restart_with_tcmalloc() replaces.
 TEST(HeapReserveTest, AnotherThreadAllocatesMemoryThatIsAlreadyResident) {
-  if (mallinfo2().arena == 0) GTEST_SKIP() << "a sanitizer has replaced glibc's allocator";
+  if (mallinfo2().arena == 0 && !is_tcmalloc_active())
+    GTEST_SKIP() << "a sanitizer has replaced the allocator";
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(exit_with_reserve_status(), testing::ExitedWithCode(EXIT_SUCCESS), "");
 }

@@ -121,7 +121,7 @@ void PathSelector::compare_links(TimePoint now, std::span<UpstreamLink* const> l
     const bool may_be_better = now >= (is_return ? return_backoff_ : fallback_backoff_).end_time &&
                                !link->is_overloaded() &&
                                is_comparable(score.timely_frame_count, active.timely_frame_count) &&
-                               (degraded_window_count_ >= 2 || is_return);
+                               (degraded_window_count_ >= 2 || (is_return && !link->is_busy()));
     // While two encoders encode fine layers, all subscribers see both grades and move together.
     const bool is_known_better =
         link->is_encoder() && active_link_->is_encoder() &&

@@ -88,6 +88,7 @@ class UpstreamLink {
   // True while a publisher without frames may still be starting the stage.
   bool is_starting(TimePoint now) const { return now < startup_expiry_time_; }
   bool is_overloaded() const { return status_ && status_->is_overloaded; }
+  bool is_busy() const { return status_ && status_->is_busy; }
   bool is_draining() const { return status_ && status_->is_draining; }
   // Missing unless the publisher answers and accepts the request.
   RigContact get_rig_contact(TimePoint now) const;

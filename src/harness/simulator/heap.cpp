@@ -1,12 +1,10 @@
 #include "harness/simulator/heap.h"
 
 #include <malloc.h>
-#include <unistd.h>
 
 #include <cstdlib>
-#include <filesystem>
-#include <fstream>
-#include <vector>
+
+#include "runtime/process_restart.h"
 
 namespace voxcast::simulation {
 namespace {
@@ -21,17 +19,7 @@ constexpr const char* tunables =
 }  // namespace
 
 void restart_with_tuned_allocator() {
-  if (std::getenv(tunables_variable) != nullptr) return;
-  std::vector<std::string> arguments;
-  std::ifstream command_line("/proc/self/cmdline");
-  for (std::string argument; std::getline(command_line, argument, '\0');)
-    arguments.push_back(argument);
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(),
-                         [](std::string& text) { return text.data(); });
-  std::error_code error;
-  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (setenv(tunables_variable, tunables, 1) == 0) execv(program.c_str(), pointers.data());
+  if (std::getenv(tunables_variable) == nullptr) restart_process({{tunables_variable, tunables}});
 }
 
 std::size_t get_heap_size() {

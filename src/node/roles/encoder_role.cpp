@@ -1,3 +1,6 @@
+#include <atomic>
+#include <utility>
+
 #include "control/json_types.h"
 #include "encoder/capture_pipeline.h"
 #include "encoder/encoder_node.h"
@@ -9,6 +12,7 @@
 #include "node/stage_rate_meter.h"
 #include "runtime/clock.h"
 #include "runtime/platform.h"
+#include "runtime/resource_meter.h"
 #include "timing/frame_sampling.h"
 
 namespace voxcast {
@@ -103,8 +107,8 @@ StandbyLayers parse_standby_layers(std::string_view name) {
   return name == "base" ? StandbyLayers::Base : StandbyLayers::Auto;
 }
 
-// Above this, a stage is large: it needs threads that read its rigs, and a heap for each thread.
-// Idle threads cost a starved encoder much, so a small stage has neither (journal/rig-reading.md).
+// Above this, a stage is large: it needs threads that read its rigs. Idle threads cost a starved
+// encoder much, so a small stage has none (journal/rig-reading.md).
 constexpr int max_small_stage_rig_count = 12;
 
 int count_rigs(const Membership& membership, const StageName& stage) {
@@ -121,30 +125,32 @@ int count_rig_threads(const Membership& membership, const StageName& stage, int 
                   std::min(max_core_count, count_available_cores()) / 2);
 }
 
-bool has_large_stage(const Membership& membership) {
-  return std::ranges::any_of(membership.stages, [&](const StageRecord& stage) {
-    return count_rigs(membership, stage.name) > max_small_stage_rig_count;
-  });
-}
-
-// A machine with few cores runs only a tile of a large stage, which must start without page faults.
-bool has_shared_heap(const Membership& membership) {
-  constexpr int max_core_count = 8;
-  return !has_large_stage(membership) || count_available_cores() <= max_core_count;
+// Returns the size of the heap that encoding stage may need on this machine.
+std::size_t compute_heap_reserve(const Membership& membership, const StageName& stage) {
+  constexpr std::size_t mebibyte = 1 << 20;
+  constexpr std::size_t min_size = 112 * mebibyte;   // Three performers at 4 mm.
+  constexpr std::size_t tile_size = 704 * mebibyte;  // A tile at 2 mm, with a backlog.
+  constexpr std::size_t max_size = 1536 * mebibyte;
+  constexpr int min_large_core_count = 16;
+  const int rig_count = count_rigs(membership, stage);
+  const bool is_large_stage = rig_count > max_small_stage_rig_count;
+  // A machine with few cores runs only a tile of a large stage.
+  if (count_available_cores() < min_large_core_count) return is_large_stage ? tile_size : min_size;
+  // The buffers of many threads, for a scene that fills the rigs' images.
+  return std::clamp((is_large_stage ? 56 : 32) * mebibyte * rig_count, min_size, max_size);
 }
 
 std::size_t compute_heap_reserve(const Membership& membership) {
-  if (has_large_stage(membership))
-    return has_shared_heap(membership) ? tile_heap_size : stage_heap_size;
-  // The buffers of many threads, for a scene that fills the rigs' images.
-  constexpr std::size_t size_per_rig = 32 << 20;
-  constexpr int min_core_count = 16;
-  std::size_t size = stage_heap_size;
-  for (const StageRecord& stage : membership.stages) {
-    if (count_available_cores() >= min_core_count)
-      size = std::max(size, size_per_rig * count_rigs(membership, stage.name));
-  }
+  std::size_t size = compute_heap_reserve(membership, {});
+  for (const StageRecord& stage : membership.stages)
+    size = std::max(size, compute_heap_reserve(membership, stage.name));
   return size;
+}
+
+// All layers of a stage can take a third of a machine, which may also run the stage's other
+// encoder.
+bool is_machine_busy(const ResourceUse& period) {
+  return 2 * (period.machine_idle_time + period.machine_disk_wait_time) < period.get_machine_time();
 }
 
 class EncoderRole {
@@ -167,7 +173,13 @@ class EncoderRole {
 
   void run_node() {
     background_worker_.post_job(
-        std::bind_front(prefault_heap, compute_heap_reserve(host_.get_membership())));
+        [this, reserve = reserve_heap(compute_heap_reserve(host_.get_membership()))] {
+          prefault_heap(reserve);
+          is_heap_resident_ = true;
+        });
+    node_.set_busy(true);
+    add_machine_times(machine_totals_);
+    process_.get_loop().start_periodic_timer(1s, [this](TimePoint) { update_busy_state(); });
     process_.get_network().add_route(
         preview_route, {Role::Operator},
         [this](TimePoint, const HttpRequest& request, const HttpResponder& respond) {
@@ -185,6 +197,15 @@ class EncoderRole {
   }
 
  private:
+  void update_busy_state() {
+    ResourceUse totals;
+    add_machine_times(totals);
+    const ResourceUse period = totals - std::exchange(machine_totals_, totals);
+    // One idle second may lie between two busy ones.
+    const bool was_machine_busy = std::exchange(was_machine_busy_, is_machine_busy(period));
+    node_.set_busy(!is_heap_resident_ || was_machine_busy || was_machine_busy_);
+  }
+
   std::unique_ptr<StagePipeline> make_pipeline(const StageRecord& stage) {
     process_.get_network().reserve_rig_threads(count_rig_threads(
         host_.get_membership(), stage.name, process_.get_node().encoder.thread_count));
@@ -264,6 +285,9 @@ class EncoderRole {
   RoleHost& host_;
   NodeProcess& process_;
   std::map<StageName, std::weak_ptr<CapturePipeline>> pipelines_;
+  ResourceUse machine_totals_;
+  bool was_machine_busy_ = false;  // In the last second.
+  std::atomic<bool> is_heap_resident_ = false;
   WorkerPool background_worker_{1};
   ThreadedSpool spool_;
   StageRateMeter rate_meter_;
@@ -273,7 +297,7 @@ class EncoderRole {
 }  // namespace
 
 Status run_encoder_role(RoleHost& host) {
-  configure_heap(has_shared_heap(host.get_membership()));
+  if (!is_tcmalloc_active()) configure_heap(/*is_shared=*/false);
   EncoderRole(host).run_node();
   return {};
 }
