@@ -33,12 +33,13 @@ node was started with its unit's command and user.
 | `PATCH /stages/settings` answered with 0.0040000000000000001 | The shortest form, as in `GET /stages` |
 | `--from` counts from the rehearsal in `replay` and `render`, but from the first on-air frame in `watch` | Documented, since 0.2.0's scripts rely on the former |
 
-With only `scripts/packages-build.txt` installed, that root configures the build, builds the web assets with Debian's Node.js 18, and has every header and library that
+With only `scripts/packages-build.txt` installed, that root configures the build, builds the web assets with Debian's Node.js 18 (from `node_modules` that `npm ci` had installed outside it), and has every header and library that
 the native build reads, apart from the optional OpenGL example's. `python3-numpy`, which `measure_costs.py fit` imports, was in no list.
 
 ## Known issues without a test
 
-| Issue | Simulated again | Result |
+| Issue | Run again | Result |
 |---|---|---|
-| W3 | The base layer alone, on links of 1.3 Mbit/s, one seed: 32 dancers on 7 x 7 m; 20 in skirts on 8 x 6 m; six in skirts at 90 fps | Every second has base quality, so these three cases left the row. The starved encoder's cases were not run again, and stay |
-| O6 | Two encoders of four cores, with the primary at a quarter of its CPU use | Still true: 3.1 layers, and 10% good seconds |
+| W3 | Simulated: the base layer alone, on links of 1.3 Mbit/s, one seed: 32 dancers on 7 x 7 m; 20 in skirts on 8 x 6 m; six in skirts at 90 fps | Every second has base quality, so these three cases left the row. The starved encoder's cases were not run again, and stay |
+| O6 | Simulated: two encoders of four cores, with the primary at a quarter of its CPU use | Still true: 3.1 layers, and 10% good seconds |
+| LIVE-2, LIVE-4 | Their scripts, once each, on real processes and two cores | The failover took up to 0.9 s. After the loss, viewers still had 2 to 4 s under 15 fps, so the row stays |
