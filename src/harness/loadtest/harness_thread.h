@@ -7,8 +7,8 @@
 
 namespace voxcast {
 
-// The harness stands in for networks and headsets, which do not wait for the cluster's CPUs.
-// The last two exceed every MediaPriority.
+// The harness emulates networks and headsets, so its threads must not wait for the cluster's CPUs.
+// AboveNodes and RealTime exceed every MediaPriority.
 enum class ThreadPriority : std::uint8_t { Normal, High, AboveNodes, RealTime };
 
 // name has at most 15 characters.

@@ -203,7 +203,7 @@ class Simulation {
     }
   }
 
-  // Without them, the run has no metrics of the export.
+  // Fetches the first stage's events from the archive, which the export's metrics need.
   void fetch_stage_events() {
     std::optional<bool> has_succeeded;
     for (int attempt_count = 0; attempt_count < 10 && has_succeeded != true; ++attempt_count) {

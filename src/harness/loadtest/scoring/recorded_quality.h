@@ -47,7 +47,7 @@ class RecordedQuality : public QualityModel {
     std::shared_ptr<const FrameMeasurement> measurement;
     std::shared_ptr<const ViewMeasurement> view_measurement;  // If the plan has views.
     std::vector<std::uint8_t> patch_slices;  // Those of view_measurement in this frame.
-    // For a frame with tiles, these replace the three above.
+    // For a frame with tiles, tile_measurement and tile_patches replace the three members above.
     std::shared_ptr<const TileMeasurement> tile_measurement;
     std::vector<TilePatches> tile_patches;  // One for each of recorded->tiles.
   };
@@ -63,7 +63,7 @@ class RecordedQuality : public QualityModel {
 
   // Returns null if frame earns no quality.
   const MatchedFrame* find_match(const DisplayRecord& frame) const;
-  // Returns those that the recording has for the frame's capture.
+  // Returns the tiles of frame that the recording has for its capture.
   std::vector<DisplayedTile> match_tiles(const MatchedFrame& match,
                                          const DisplayRecord& frame) const;
 

@@ -46,7 +46,7 @@ struct RecordedFrame {
   SliceLayout slice_layout;
   off_t file_offset = 0;
   std::optional<TileLayout> tile;  // Only of a tile.
-  // Of the base layer of a stage with tiles: those of the same capture that have layer 1.
+  // Set for the base layer of a tiled stage: the tiles of the same capture that have layer 1.
   std::vector<const RecordedFrame*> tiles;
 
   bool is_tiled() const { return !tiles.empty(); }

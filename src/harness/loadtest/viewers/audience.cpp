@@ -74,7 +74,8 @@ class LinkGroup {
     context_.sockets.receive_runs(
         [&](int viewer_index, TimePoint send_time, const DatagramRun& run) {
           dispatch_run(viewer_index, send_time - audience.time_zero, run);
-          // Otherwise a backlog of the thread would be an outage of every viewer's uplink.
+          // Due uplink packets are also sent during a long receive, since a backlog of this thread
+          // would otherwise act as an outage of every viewer's uplink.
           const RunTime time = get_monotonic_time() - audience.time_zero;
           if (time >= uplink_time + audience.tick_interval) send_due_packets(uplink_time = time);
         });

@@ -26,7 +26,8 @@ int get_top_layer(const FrameUnits& frame) {
   return layer_index;
 }
 
-// payloads has the capacity for all of them.
+// Copies the units' payloads to payloads, which must have the capacity for all of them: a
+// reallocation would invalidate the spans.
 void copy_payloads(FrameUnits& frame, Bytes& payloads) {
   for (FrameUnit& unit : frame.units) {
     payloads.insert(payloads.end(), unit.payload.begin(), unit.payload.end());
@@ -92,8 +93,8 @@ class RealDecoder : public ViewerDecoder {
             .checksum = compute_point_checksum(std::span(points_).first(*point_count))};
   }
 
-  // The CPU time of one thread is its wall time on a core of its own. Several threads also wait for
-  // each other.
+  // One thread is timed in CPU time, which equals its wall time on an idle core. Several threads
+  // are timed in wall time, since they also wait for each other.
   Duration read_decode_clock() const {
     return thread_count_ == 1 ? get_thread_cpu_time() : get_monotonic_time().time_since_epoch();
   }

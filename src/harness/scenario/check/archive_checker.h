@@ -25,7 +25,7 @@ class ArchiveChecker {
   // answered that it does not have it.
   void check_replay(const SegmentKey& key, const Segment* segment, bool is_final_replay);
 
-  // Makes make_frame_records() tell which frames of stage an export includes.
+  // With these events, make_frame_records() sets whether an export includes each frame of stage.
   void set_stage_events(const StageName& stage, const std::vector<ShowEvent>& events);
 
   std::vector<SegmentKey> list_reported_keys() const;

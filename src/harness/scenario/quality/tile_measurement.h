@@ -56,8 +56,8 @@ class TileMeasurement {
   // Returns the patches of each of a frame's tiles. Those in a vacant tile's box go to the nearest
   // slice of another. The layouts must outlive the result.
   std::vector<TilePatches> assign_patches(std::span<const TileLayout* const> layouts) const;
-  // In both, this has the kind of each tile that is not vacant, and the base layer displays the
-  // other patches.
+  // Both require has_kind() for each of tiles that is not vacant. A patch outside those tiles is
+  // scored as the base layer.
   FrameQuality get_quality(std::span<const DisplayedTile> tiles, int base_depth) const;
   DisplayedErrors get_displayed_errors(std::span<const DisplayedTile> tiles, int base_depth) const;
 

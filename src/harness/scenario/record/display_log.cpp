@@ -18,9 +18,10 @@ constexpr std::uint8_t audio_flag = 16;
 constexpr std::uint8_t upsampling_changed_flag = 32;
 constexpr std::uint8_t depths_changed_flag = 64;
 constexpr std::uint8_t requested_depths_flag = 128;
-// Above the mask of the changed layers.
+// This flag is the bit above the mask of the changed layers.
 constexpr unsigned has_tiles_flag = 1U << max_layer_count;
-// The first byte of a tile. Without the first flag, it continues a tile of the last record.
+// Flags in the first byte of a tile. Without new_tile_flag, it continues a tile of the previous
+// record.
 constexpr std::uint8_t new_tile_flag = 1, tile_depths_flag = 2;
 constexpr int tile_index_shift = 2;
 

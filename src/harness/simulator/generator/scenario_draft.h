@@ -111,7 +111,8 @@ void add_sequential_faults(ScenarioDraft& draft);
 Interval add_partition_faults(ScenarioDraft& draft);
 // A hold that starts or ends during the partition, or spans it. It draws nothing from draft.random.
 void add_stage_hold(ScenarioDraft& draft, Interval partition, std::uint64_t seed);
-// That hold and a later one. Every control node loses its disk near one or two of the commands.
+// Adds the hold of add_stage_hold() and a later one. Every control node loses its disk near one or
+// two of the four commands.
 void add_holds_and_etcd_losses(ScenarioDraft& draft, Interval partition, std::uint64_t seed);
 
 }  // namespace voxcast::generator

@@ -5,8 +5,8 @@
 
 namespace voxcast {
 
-// Selects the faults: any kinds, or a partition across all roles and a slow node link. The last
-// family adds a hold of the first stage to the same partitions. The fourth adds more holds, and
+// Selects the faults. Mixed: any kinds. Partitions: a partition across all roles, and a slow node
+// link. StageCommands: those, and a hold of the first stage. EtcdLosses: those, a second hold, and
 // losses of etcd around the commands.
 enum class ScenarioFamily : std::uint8_t { Mixed, Partitions, StageCommands, EtcdLosses };
 

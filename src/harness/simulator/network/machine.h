@@ -53,7 +53,7 @@ class Machine : public Host {
   const OperationCounts& get_operation_counts() const { return meter_->counts; }
   void set_core_limit(std::optional<double> core_count);
 
-  // These four are those of CpuThrottle. Packets count when sent and when received.
+  // These four forward to CpuThrottle. A packet is charged both when sent and when received.
   void set_packet_cost(std::chrono::nanoseconds packet_cost);
   RunTime spend_packet_time() { return throttle_.spend_packet_time(get_time()); }
   Duration get_busy_time() const { return throttle_.get_busy_time(get_time()); }

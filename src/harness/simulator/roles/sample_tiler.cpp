@@ -81,7 +81,8 @@ std::shared_ptr<const SampleTile> SampleTiler::cut_tile(const ContentSample& sam
     if (!layer.slice_table.empty())
       layer.slice_table = serialize_slice_table(summaries, source->layer_count, grid.voxel_size);
     if (layer.layer_index == 0) {
-      // The base layer of a large sample may end above the cells, which that of a tile does not.
+      // A tile's layer 0 always ends at cell_level_, whereas a large sample's may end at a coarser
+      // level.
       layer.role.node_level = cell_level_;
       layer.voxel_size = std::ldexp(grid.voxel_size, cell_level_);
       layer.slices[0].point_count = cell_count;
