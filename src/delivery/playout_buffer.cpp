@@ -26,6 +26,9 @@ constexpr Duration max_smoothing_lateness = 25ms;
 // Beyond one frame interval and this tolerance, time without a frame delays playout by a multiple.
 constexpr Duration arrival_gap_tolerance = 5ms;
 constexpr int arrival_gap_gain = 2;
+// A base layer that is this much later than a frame interval after the previous one is overdue.
+constexpr Duration overdue_gap_tolerance = 15ms;
+constexpr Duration late_decode_margin = 5ms;  // For a decode that takes longer than predicted.
 // A longer gap has interrupted the audio too, so the picture need not wait for it.
 constexpr Duration min_interruption_gap = 150ms;
 // Upsampling uses what the units leave of this fraction of the frame interval.
@@ -283,7 +286,7 @@ void PlayoutBuffer::update_next_decode_time() {
   const auto next = pending + 1;
   const bool has_complete_next = next != pending_frames_.end() && next->is_complete();
   const TimePoint finish_time = pending->is_complete() && !lacks_predecessor
-                                    ? get_playout_time(*pending) - decode_time_.get_lead_time()
+                                    ? get_decode_end_time(*pending, next != pending_frames_.end())
                                     : get_latest_display_time(*pending);
   next_decode_time_ = finish_time - display_lead_ - predict_decode_duration(*pending);
   if (!pending->is_complete()) {
@@ -301,6 +304,20 @@ void PlayoutBuffer::update_next_decode_time() {
     next_decode_time_ =
         std::max(next_decode_time_, pending->last_arrival_time + arrival_burst_duration);
   }
+}
+
+// Returns when the decode of a complete frame should end. A frame whose successor would be overdue
+// at the start of a just-in-time decode waits for that successor. If the stream is interrupted,
+// the frame is then displayed as late as possible, which shortens the freeze by as much.
+TimePoint PlayoutBuffer::get_decode_end_time(const PendingFrame& pending,
+                                             bool has_successor) const {
+  const TimePoint playout_time = get_playout_time(pending);
+  const TimePoint overdue_time =
+      base_arrival_time_ + frame_interval_.get_interval() + overdue_gap_tolerance;
+  if (has_successor ||
+      overdue_time + predict_decode_duration(pending) + display_lead_ > playout_time)
+    return playout_time - decode_time_.get_lead_time();
+  return get_latest_display_time(pending) - late_decode_margin;
 }
 
 Duration PlayoutBuffer::get_upsampling_time_limit() const {

@@ -72,6 +72,7 @@ class PlayoutBuffer {
   bool was_frame_skipped(ClusterTime capture_time) const;
   PendingFrame* find_or_add_frame(const FrameId& frame_id);
   void update_next_decode_time();
+  TimePoint get_decode_end_time(const PendingFrame& pending, bool has_successor) const;
   double compute_max_decode_cost(TimePoint now, const PendingFrame& pending) const;
   Duration get_upsampling_time_limit() const;
   Duration predict_decode_duration(const PendingFrame& pending) const;

@@ -69,6 +69,25 @@ TEST_F(PlayoutBufferTest, WaitsForARepairOnlyWhileTheDisplayedFrameIsYoungEnough
             TimePoint(399 * test_frame_interval + max_frame_age));
 }
 
+TEST_F(PlayoutBufferTest, TheLastBufferedFrameWaitsForAnOverdueSuccessor) {
+  playout.set_min_playout_delay(160ms);
+  for (int frame_index = 60; frame_index < 200; ++frame_index) {
+    add_layers(frame_index, {0, 1});
+    if (frame_index > 60) decode_next_frame();
+  }
+  const TimePoint playout_time(199 * test_frame_interval + *playout.get_playout_delay());
+  EXPECT_GT(playout.get_next_decode_time(), playout_time + 35ms);
+  EXPECT_LT(playout.get_next_decode_time(), playout_time + 49ms);
+  add_layers(200, {0});
+  EXPECT_LT(playout.get_next_decode_time(), playout_time - 10ms);
+}
+
+TEST_F(PlayoutBufferTest, AFrameWithAShortMarginDoesNotWaitForItsSuccessor) {
+  add_layers(60, {0, 1});
+  EXPECT_LT(playout.get_next_decode_time(),
+            TimePoint(60 * test_frame_interval + *playout.get_playout_delay()));
+}
+
 TEST_F(PlayoutBufferTest, DecodesOneDisplayLeadBeforeTheFrameAppears) {
   constexpr Duration display_lead = 45ms;
   const Duration deadline_age = playout.get_report().deadline_age;
