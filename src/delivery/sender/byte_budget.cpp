@@ -19,6 +19,10 @@ constexpr double fairness_rate = to_bytes_per_second(0.3);
 // Additive increase per second, scaled by 1 + (uncongested_seconds_ / acceleration_time)^2.
 constexpr double rate_increase = to_bytes_per_second(0.8);
 constexpr Duration acceleration_time = 3s;
+// share_ grows only up to this multiple of what the stream uses. A light scene causes no
+// congestion, so the streams on one link would otherwise each claim all of it at the next heavy
+// scene.
+constexpr double max_untested_share_factor = 1.25;
 
 // The persistent_delay at which the limit on share_ is half of
 // max_link_share. Beside a bulk TCP flow, whose queue never drains, share_ regains mean_share_
@@ -28,6 +32,8 @@ constexpr Duration half_share_delay = 130ms;
 // Fifty new streams fit 100 Mbit/s. The rate then grows by a factor of e in each rise_time.
 constexpr double initial_rate = to_bytes_per_second(1.5);
 constexpr Duration rise_time = 400ms;
+// The same for a stream with the whole share of its link, after this long without congestion.
+constexpr Duration unshared_rise_time = 240ms, min_unshared_duration = 6s;
 // A resumed stream takes at most this share at first, since its neighbors may be resuming too.
 constexpr double resumed_share = 0.35;
 // Scales the slowdown of its growth.
@@ -167,7 +173,9 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
     increase += mean_share_ *
                 compute_queue_congestion(link_.persistent_delay, std::max(rate_, initial_rate));
   }
-  share_ = std::min(share_ + increase * seconds, max_link_share);
+  const double max_share = std::clamp(
+      max_untested_share_factor * demand.usable_rate / get_capacity(), share_, max_link_share);
+  share_ = std::min(share_ + increase * seconds, max_share);
   const double max_rate = std::max({max_unused_factor * link_.send_rate,
                                     demand.next_layer_rate / min_drain_factor, initial_rate});
   if (rate_ < std::min(max_rate, get_max_useful_rate(demand))) {
@@ -177,7 +185,10 @@ void ByteBudget::raise_rate(const Demand& demand, double seconds) {
                                               std::max(max_delay_, response_time));
     const double slowdown =
         is_resuming_ ? std::max(resumed_slowdown * lag_ratio * lag_ratio, 1.0) : 1;
-    rate_ += std::min(get_share_rate() - rate_, rate_ / slowdown) * seconds / to_seconds(rise_time);
+    const bool is_unshared =
+        share_ == max_link_share && uncongested_seconds_ > to_seconds(min_unshared_duration);
+    rate_ += std::min(get_share_rate() - rate_, rate_ / slowdown) * seconds /
+             to_seconds(is_unshared ? unshared_rise_time : rise_time);
   }
   is_resuming_ &= uncongested_seconds_ < to_seconds(acceleration_time);
 }

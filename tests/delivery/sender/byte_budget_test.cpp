@@ -13,7 +13,7 @@ constexpr Duration frame_interval = 33333us;
 constexpr double base_size = 1500;
 constexpr Backlog no_backlog{.max_delay = 250ms};
 
-// Streams whose content can use any rate, behind one FIFO with a round trip of 40 ms.
+// Streams behind one FIFO with a round trip of 40 ms.
 class SharedLinkTest : public testing::Test {
  protected:
   struct Stream {
@@ -48,6 +48,7 @@ class SharedLinkTest : public testing::Test {
   }
 
   double capacity_mbps = 40;
+  double content_rate = unlimited_rate;  // The most that a stream can use.
   Duration foreign_delay{};
   std::deque<Stream> streams;
 
@@ -64,7 +65,8 @@ class SharedLinkTest : public testing::Test {
     }
     if (packets.size() == initial_count) return;
     stream.link.update_state(round_trip_time, 0);
-    stream.budget.update_rate(now, stream.link.get_state(), {stream.budget.get_rate()});
+    stream.budget.update_rate(now, stream.link.get_state(),
+                              {std::min(stream.budget.get_rate(), content_rate)});
   }
 
   // Returns the wire bytes.
@@ -74,9 +76,10 @@ class SharedLinkTest : public testing::Test {
     Backlog backlog = no_backlog;
     backlog.queue_delay = stream.link.get_state().last_delay;
     if (!stream.budget.admit_frame(backlog)) return 0;
-    const double detail_size = std::max(std::min(stream.budget.get_mean_size() - base_size,
-                                                 stream.budget.get_detail_limit(backlog)),
-                                        0.0);
+    const double mean_size =
+        std::min(stream.budget.get_mean_size(), to_frame_size(content_rate, frame_interval));
+    const double detail_size =
+        std::max(std::min(mean_size - base_size, stream.budget.get_detail_limit(backlog)), 0.0);
     stream.budget.charge_detail(detail_size);
     const double size =
         to_wire_rate(base_size + detail_size, frame_interval) * to_seconds(frame_interval);
@@ -121,6 +124,27 @@ TEST_F(SharedLinkTest, LateStreamsGetTheirShareAndKeepItThroughARateDrop) {
   run_for(2s);
   EXPECT_LT(run_for(5s), 100ms);
   expect_fair_shares(0.8);
+}
+
+TEST_F(SharedLinkTest, StreamsRememberTheirSharesThroughALightScene) {
+  capacity_mbps = 30;
+  streams.resize(4);
+  run_for(20s);
+  content_rate = to_bytes_per_second(5);
+  run_for(10s);
+  content_rate = unlimited_rate;
+  EXPECT_LT(run_for(3s), 90ms);
+  expect_fair_shares(0.75);
+}
+
+TEST_F(SharedLinkTest, AStreamAloneQuadruplesItsRateWithinHalfASecondOfACut) {
+  capacity_mbps = 80;
+  content_rate = to_bytes_per_second(5);
+  streams.resize(1);
+  run_for(10s);
+  content_rate = unlimited_rate;
+  EXPECT_EQ(run_for(450ms), 0ms);
+  EXPECT_GT(to_megabits_per_second(streams[0].budget.get_rate()), 4 * 8);
 }
 
 TEST_F(SharedLinkTest, FiftyStreamsJoinWithinTwoSecondsAndShareOneLink) {
