@@ -52,3 +52,9 @@ Each viewer's playout delay wanders by about 25 ms either way, and the metric ta
 `archived_frame_fraction` was sometimes 0.998, and the archive's disk loss was suspected. In two runs, the commit records
 lacked the show's first frame and one to four frames at the cut to three performers, and nothing near any fault. After the encoder's
 speed work ([capture-pipeline.md](capture-pipeline.md)), a run archived every frame.
+
+## Two hours with faults, joins and rewinding
+
+**Question.** No real show has run longer than 30 minutes, and none since rewind, cues, seats and viewing records were added. Do the memory and the descriptors
+of every node and of a long-lived viewer stay level for two hours, and does the frame age? Does anything break that only a long show has: the second bucket of the manifest,
+full caches, expired credentials, counters that wrap?
