@@ -28,16 +28,6 @@ std::string get_bucket_path(const SegmentKey& key) {
          format_interval_index(get_bucket_start(key.interval_index));
 }
 
-std::string get_segment_path(const SegmentKey& key, std::uint64_t hash) {
-  return fmt::format("{}/{}.{:016x}{}", get_bucket_path(key),
-                     format_interval_index(key.interval_index), hash, segment_extension);
-}
-
-std::string get_commit_path(const SegmentKey& key) {
-  return fmt::format("{}/{}{}", get_bucket_path(key), format_interval_index(key.interval_index),
-                     commit_extension);
-}
-
 void add_file_name(StoredBucket& bucket, std::string_view name) {
   const std::size_t dot_index = std::min(name.find('.'), name.size());
   const std::optional<IntervalIndex> index = parse_name_number(name.substr(0, dot_index));
@@ -51,6 +41,16 @@ void add_file_name(StoredBucket& bucket, std::string_view name) {
 }
 
 }  // namespace
+
+std::string get_segment_path(const SegmentKey& key, std::uint64_t hash) {
+  return fmt::format("{}/{}.{:016x}{}", get_bucket_path(key),
+                     format_interval_index(key.interval_index), hash, segment_extension);
+}
+
+std::string get_commit_path(const SegmentKey& key) {
+  return fmt::format("{}/{}{}", get_bucket_path(key), format_interval_index(key.interval_index),
+                     commit_extension);
+}
 
 template <typename Outcome, typename Operation>
 Task<Outcome> SegmentStore::run_operation(Operation operation) {

@@ -24,6 +24,10 @@ inline bool is_file_damage(const Error& error) {
   return error.code == ErrorCode::Corrupt || error.code == ErrorCode::Io;
 }
 
+// Both are relative to the disk's root.
+std::string get_segment_path(const SegmentKey& key, std::uint64_t hash);
+std::string get_commit_path(const SegmentKey& key);
+
 // Segments and commit records on one disk: STAGE/BUCKET/INTERVAL.HASH.vxs and INTERVAL.commit.
 // Every read is verified, and fails with Corrupt rather than return other bytes.
 class SegmentStore {

@@ -10,6 +10,7 @@
 #include "harness/loadtest/browser/network_namespace.h"
 #include "harness/loadtest/cluster/cluster_observer.h"
 #include "harness/loadtest/cluster/managed_cluster.h"
+#include "harness/loadtest/cluster/prior_show.h"
 #include "harness/loadtest/cluster/process_inspection.h"
 #include "harness/loadtest/rig/capture_log.h"
 #include "harness/loadtest/scoring/run_scoring.h"
@@ -97,6 +98,7 @@ class LoadTest {
     capture_ = std::move(*capture);
     if (runs_viewers()) VOXCAST_RETURN_IF_ERROR(create_viewers());
     if (!runs_rigs()) return {};
+    if (plan_.scale.prior_show_s > 0) VOXCAST_RETURN_IF_ERROR(write_prior_show());
     spdlog::info("rendering rig images");
     return capture_->precompute_images(get_available_memory_size() * image_memory_fraction,
                                        image_precompute_timeout);
@@ -113,7 +115,8 @@ class LoadTest {
     spdlog::info("starting nodes");
     VOXCAST_RETURN_IF_ERROR(owns_cluster() ? cluster_->start_all_nodes(nodes_)
                                            : cluster_->start_rigs());
-    return cluster_->wait_until_ready();
+    VOXCAST_RETURN_IF_ERROR(cluster_->wait_until_ready());
+    return prior_show_ ? observer_->add_prior_show(*prior_show_) : Status();
   }
 
   Status start_timeline() {
@@ -178,6 +181,19 @@ class LoadTest {
   bool runs_rigs() const { return options_.part_index == 0; }
   bool runs_viewers() const { return options_.rig_share.index == 0; }
 
+  Status write_prior_show() {
+    if (!owns_cluster() || first_timestamp_) {
+      return make_error(ErrorCode::InvalidInput,
+                        "prior_show_s cannot be used with --cluster or first_timestamp_us");
+    }
+    spdlog::info("writing the first {} s of the show", plan_.scale.prior_show_s);
+    auto show = PriorShow::write(plan_, config_);
+    VOXCAST_RETURN_IF_ERROR(show);
+    prior_show_ = std::move(*show);
+    record_.diagnostics["prior_show_gb"] = 1e-9 * static_cast<double>(prior_show_->get_size());
+    return {};
+  }
+
   Status create_viewers() {
     auto audience = Audience::create(
         config_, nodes_, network_,
@@ -210,6 +226,7 @@ class LoadTest {
   NetworkState network_;
   std::optional<ClusterTime> first_timestamp_;
   std::unique_ptr<CaptureSource> capture_;
+  std::unique_ptr<PriorShow> prior_show_;
   std::unique_ptr<Audience> audience_;
   BrowserAudience browsers_;
   std::unique_ptr<ClusterObserver> observer_;

@@ -43,6 +43,7 @@ struct ScaleSpec {
   double relay_egress_mbps = 10'000;
   std::optional<int> encoder_core_count;  // For each node. Absent: unlimited.
   std::optional<int> relay_core_count;
+  int prior_show_s = 0;  // How much of the first stage's show is archived before time 0.
 };
 
 struct CaptureSpec {

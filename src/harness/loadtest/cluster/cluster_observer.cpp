@@ -10,6 +10,7 @@ namespace voxcast {
 namespace {
 
 constexpr Duration synchronization_timeout = 30s;
+constexpr Duration prior_show_timeout = 10min, prior_show_poll_interval = 500ms;
 
 Address get_direct_address(const NodeDirectory& directory, int node_index) {
   return to_address(to_socket_address(directory.get_entry(node_index).direct));
@@ -102,6 +103,26 @@ Status ClusterObserver::create_archive_client(const ClusterConfig& config,
   return create_network(auditor_thread_.get_loop(),
                         load_node_credentials(config, {Role::Operator, operator_certificate_name}),
                         auditor_network_);
+}
+
+Status ClusterObserver::add_prior_show(const PriorShow& show) {
+  const TimePoint start_time = get_monotonic_time();
+  for (const ArchivedFrame& frame : show.get_sample_frames()) {
+    for (const SharedLayer& layer : frame)
+      recorder_->add_layer(start_time, show.get_intervals().stage, *layer);
+  }
+  // The nodes restore the manifest from the commit records.
+  EventLoop& loop = auditor_thread_.get_loop();
+  ArchiveClient client(*auditor_network_, archive_addresses_);
+  while (get_monotonic_time() < start_time + prior_show_timeout) {
+    std::optional<bool> is_listed;
+    client.list_gaps(show.get_intervals(),
+                     [&](TimePoint, const auto& gaps) { is_listed = gaps && gaps->empty(); });
+    if (!loop.run_until([&] { return is_listed.has_value(); }, prior_show_timeout)) break;
+    if (*is_listed) return {};
+    loop.run_for(prior_show_poll_interval);
+  }
+  return make_error(ErrorCode::Timeout, "the archive does not list the seconds of prior_show_s");
 }
 
 Result<TimebaseClock> ClusterObserver::synchronize_clock() {

@@ -2,6 +2,7 @@
 
 #include "harness/loadtest/cluster/cluster_layout.h"
 #include "harness/loadtest/cluster/encoder_request_monitor.h"
+#include "harness/loadtest/cluster/prior_show.h"
 #include "harness/loadtest/cluster/stream_tap.h"
 #include "harness/loadtest/cluster/timing_monitor.h"
 #include "harness/loadtest/harness_thread.h"
@@ -25,6 +26,8 @@ class ClusterObserver {
   explicit ClusterObserver(const Plan& plan) : plan_(plan) {}
   ~ClusterObserver();
 
+  // Records the show's sample, and blocks until the archive lists all of the show.
+  Status add_prior_show(const PriorShow& show);
   // Blocks until the tap is synchronized. Call it before start_observing().
   Result<TimebaseClock> synchronize_clock();
   void start_observing(TimePoint time_zero, const std::string& host_name);

@@ -8,6 +8,7 @@
 #include "harness/scenario/metrics/histogram.h"
 #include "harness/scenario/quality/capture_reference.h"
 #include "harness/scenario/quality/view/view_samples.h"
+#include "harness/scenario/record/prior_frames.h"
 
 namespace voxcast {
 namespace {
@@ -219,20 +220,21 @@ Result<RecordedQuality> RecordedQuality::create(const Plan& plan, const RunRecor
 
 void RecordedQuality::match_displayed_frames(const Plan& plan, const RunRecord& record,
                                              const StreamRecording& recording) {
-  const Duration max_distance = from_seconds(1 / plan.scenario.capture.frame_rate_hz);
+  const Duration frame_interval = from_seconds(1 / plan.scenario.capture.frame_rate_hz);
   double displayed_count = 0, unrecorded_count = 0;
   for (const ViewerRecord& viewer : record.viewers) {
     for (const DisplayRecord& frame : viewer.frames.decode_records()) {
       const RecordedFrame* recorded = recording.find_frame(frame.frame_id);
+      const FrameId frame_id = get_original_frame_id(frame.frame_id);
       ++displayed_count;
       unrecorded_count += !recording.has_layers_of(frame);
       if (!recorded || frame.stage_index >= std::ssize(record.captures) ||
-          frames_.contains(frame.frame_id) ||
+          frames_.contains(frame_id) ||
           recorded->stage != plan.stages[frame.stage_index].name)
         continue;
-      if (const CaptureRecord* capture = find_nearest_capture(
-              record.captures[frame.stage_index], frame.frame_id.capture_time, max_distance)) {
-        frames_[frame.frame_id] = {recorded, capture, frame.stage_index};
+      if (const CaptureRecord* capture = find_frame_capture(
+ record.captures[frame.stage_index], frame_id, frame_interval, frame_interval)) {
+        frames_[frame_id] = {recorded, capture, frame.stage_index};
       }
     }
   }
@@ -240,7 +242,7 @@ void RecordedQuality::match_displayed_frames(const Plan& plan, const RunRecord& 
 }
 
 const MatchedFrame* RecordedQuality::find_match(const DisplayRecord& frame) const {
-  const auto match = frames_.find(frame.frame_id);
+  const auto match = frames_.find(get_original_frame_id(frame.frame_id));
   if (match == frames_.end() || match->second.stage_index != frame.stage_index) return nullptr;
   // Points whose checksum cannot be verified may be any points.
   if (frame.checksum && !recording_.has_layers_of(frame)) return nullptr;

@@ -5,6 +5,7 @@
 
 #include "delivery/frame_store.h"
 #include "formats/vxc_records.h"
+#include "harness/scenario/record/prior_frames.h"
 
 namespace voxcast {
 namespace {
@@ -145,7 +146,7 @@ bool StreamRecording::has_layers_of(const DisplayRecord& frame) const {
 }
 
 const RecordedFrame* StreamRecording::find_frame(const FrameId& frame_id) const {
-  const auto frame = frames_.find(frame_id);
+  const auto frame = frames_.find(get_original_frame_id(frame_id));
   return frame == frames_.end() ? nullptr : &frame->second;
 }
 

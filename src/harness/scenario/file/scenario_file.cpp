@@ -40,6 +40,7 @@ ScaleSpec read_scale(TableReader reader) {
   reader.read_value("relay_egress_mbps", scale.relay_egress_mbps, Limits{.min = 0.001});
   reader.read_optional("encoder_core_count", scale.encoder_core_count, core_count_limits);
   reader.read_optional("relay_core_count", scale.relay_core_count, core_count_limits);
+  reader.read_value("prior_show_s", scale.prior_show_s, Limits{0, 86'400});
   reader.reject_unknown_keys();
   return scale;
 }

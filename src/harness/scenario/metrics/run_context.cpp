@@ -5,6 +5,7 @@
 #include <tbb/parallel_for_each.h>
 
 #include "harness/scenario/plan/upstream_nodes.h"
+#include "harness/scenario/record/prior_frames.h"
 
 namespace voxcast {
 namespace {
@@ -124,7 +125,7 @@ IntervalSet RunContext::find_outages(Role role) const {
 
 const CaptureRecord* RunContext::find_capture(const DisplayRecord& frame) const {
   if (frame.stage_index >= std::ssize(record.captures)) return nullptr;
-  return find_nearest_capture(record.captures[frame.stage_index], frame.frame_id.capture_time,
+  return find_frame_capture(record.captures[frame.stage_index], frame.frame_id, frame_interval,
                               frame_interval / 2);
 }
 

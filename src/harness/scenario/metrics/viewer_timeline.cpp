@@ -2,6 +2,7 @@
 
 #include "harness/scenario/quality/codec_cost_model.h"
 #include "harness/scenario/quality/frame_measurement.h"
+#include "harness/scenario/record/prior_frames.h"
 
 namespace voxcast {
 namespace {
@@ -104,7 +105,7 @@ void ViewerTimeline::add_frames() {
     // Two streams may stamp one capture differently, so the true capture must advance as well.
     frame.is_in_order =
         !previous || (displayed.frame_id.capture_time > previous->frame_id.capture_time &&
-                      (frame.stage_index != previous->stage_index ||
+                      (frame.stage_index != previous->stage_index || is_prior_frame(previous->frame_id) ||
                        frame.capture_time > frames_.back().capture_time));
     frames_.push_back(frame);
     previous = &displayed;
@@ -147,7 +148,7 @@ ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame, const Condit
   scored.unavoidable_age =
       context.plan.stages[frame.stage_index].sensor_latency + conditions.propagation_delay;
   scored.is_valid = frame.has_complete_references &&
-                    (!plan.rewind || context.is_archived(*capture)) &&
+                    (!plan.rewind || is_prior_frame(frame.frame_id) || context.is_archived(*capture)) &&
                     (!frame.checksum || context.quality.is_checksum_correct(frame));
   scored.quality = context.quality.score_frame(*capture, frame);
   scored.has_base_quality =
