@@ -14,7 +14,7 @@ ArchiveNode::ArchiveNode(Transport& transport, HttpClient& client, KeyValueStore
       name_(options.name),
       timebase_(transport, options.name, options.timebase),
       service_(client, store, disk, options.name, options.seed, options.signer, *options.jobs,
-               *options.rewind_jobs) {}
+               options.rewind) {}
 
 void ArchiveNode::set_membership(TimePoint now, const Membership& membership) {
   timebase_.set_membership(now, membership);

@@ -12,7 +12,7 @@ struct ArchiveNodeOptions {
   std::uint64_t seed = 0;  // Must differ between runs.
   DocumentSigner signer;   // For deletions.
   JobRunner* jobs = &get_inline_job_runner();
-  JobRunner* rewind_jobs = &get_inline_job_runner();  // The recording does not wait for these.
+  RewindResources rewind = {};
 };
 
 struct ArchiveStageStatus {

@@ -44,7 +44,7 @@ Error make_permission_error(Role role, const std::string& target) {
 
 ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& disk, NodeName name,
                                std::uint64_t run_id, DocumentSigner signer, JobRunner& jobs,
-                               JobRunner& rewind_jobs)
+                               const RewindResources& rewind)
     : jobs_(jobs),
       manifest_(store),
       segment_store_(disk),
@@ -69,7 +69,8 @@ ArchiveService::ArchiveService(HttpClient& client, KeyValueStore& store, Disk& d
       scrubber_(manifest_, segment_store_, replica_, timer_),
       catalog_(manifest_, monitor_, event_log_),
       idle_detector_(monitor_, event_log_, catalog_, spools_, timer_),
-      rewind_(catalog_, monitor_, event_log_, replica_, rewind_jobs, timer_),
+      rewind_(catalog_, monitor_, event_log_, replica_, rewind.disk ? *rewind.disk : disk,
+              *rewind.jobs, timer_),
       report_feed_(run_id) {}
 
 void ArchiveService::set_membership(const Membership& membership) {

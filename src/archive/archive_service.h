@@ -27,8 +27,7 @@ class ArchiveService : public StateMachine {
   // run_id must differ between runs of the node.
   ArchiveService(HttpClient& client, KeyValueStore& store, Disk& disk, NodeName name,
                  std::uint64_t run_id, DocumentSigner signer,
-                 JobRunner& jobs = get_inline_job_runner(),
-                 JobRunner& rewind_jobs = get_inline_job_runner());
+                 JobRunner& jobs = get_inline_job_runner(), const RewindResources& rewind = {});
 
   void set_membership(const Membership& membership);
   bool is_holder(const StageName& stage) const { return peers_.is_holder(stage); }

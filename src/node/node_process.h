@@ -34,8 +34,9 @@ class NodeProcess {
   Network& get_network() { return *network_; }
   // Returns a Network for another thread, which only opens connections, with this node's
   // certificate.
-  Result<std::unique_ptr<Network>> create_client_network(EventLoop& loop) const {
-    return Network::create(loop, {.credentials = credentials_, .source_ip = source_ip_});
+  Result<std::unique_ptr<Network>> create_bulk_client(EventLoop& loop) const {
+    return Network::create(
+        loop, {.credentials = credentials_, .source_ip = source_ip_, .is_bulk_client = true});
   }
   TimingRoute& get_timing_route() { return timing_route_; }
 

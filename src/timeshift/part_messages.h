@@ -2,6 +2,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "core/identity.h"
@@ -16,7 +19,7 @@ namespace voxcast {
 namespace rewind_routes {
 inline constexpr const char* prefix = "/rewind/";
 inline constexpr const char* read_timeline = "/rewind/timeline";  // StageName -> the timeline.
-inline constexpr const char* read_part = "/rewind/part";          // PartKey -> the part.
+inline constexpr const char* read_parts = "/rewind/parts";        // PartsQuery -> a part list.
 }  // namespace rewind_routes
 
 // A relay serves a stage's recording only this long after it requested the stage's timeline.
@@ -31,14 +34,55 @@ struct PartKey {
   std::vector<TimeRange> on_air_ranges;  // Of the segment. A later timeline may narrow them.
   bool operator==(const PartKey&) const = default;
   bool operator<(const PartKey& other) const { return get_fields(*this) < get_fields(other); }
-  static std::tuple<const StageName&, const PartId&, const std::vector<TimeRange>&> get_fields(
+  // The id comes first, since it alone decides nearly every comparison.
+  static std::tuple<const PartId&, const StageName&, const std::vector<TimeRange>&> get_fields(
       const PartKey& self) {
-    return {self.stage, self.id, self.on_air_ranges};
+    return {self.id, self.stage, self.on_air_ranges};
   }
   static auto get_fields(PartKey& self) {
-    return std::tie(self.stage, self.id, self.on_air_ranges);
+    return std::tie(self.id, self.stage, self.on_air_ranges);
   }
 };
+
+// The order in which relays and archive nodes work on fetches. Without its head, a viewer stalls.
+// A part is missed if a viewer has requested it, and otherwise read ahead.
+enum class FetchPriority : std::uint8_t { MissedHead, HeadAhead, MissedDetail, DetailAhead };
+constexpr FetchPriority get_max_value(FetchPriority) { return FetchPriority::DetailAhead; }
+
+// Asks an archive node for parts of one segment.
+struct PartsQuery {
+  PartKey head_key;
+  std::vector<std::uint32_t> part_indexes;  // In increasing order.
+  FetchPriority priority = FetchPriority::MissedHead;
+  static auto get_fields(auto& self) {
+    return std::tie(self.head_key, self.part_indexes, self.priority);
+  }
+};
+
+// A part list has each part's size in 32 bits, and its bytes. An empty part does not exist.
+inline std::string serialize_part_list(std::span<const std::string_view> parts) {
+  std::size_t list_size = 0;
+  for (const std::string_view part : parts) list_size += sizeof(std::uint32_t) + part.size();
+  std::string list;
+  list.reserve(list_size);
+  for (const std::string_view part : parts) {
+    Bytes size_field;
+    ByteWriter(size_field).write<std::uint32_t>(static_cast<std::uint32_t>(part.size()));
+    list.append(as_string_view(size_field)).append(part);
+  }
+  return list;
+}
+
+// The results point into list. Returns nothing unless it has exactly part_count parts.
+inline std::optional<std::vector<std::string_view>> parse_part_list(std::string_view list,
+                                                                    std::size_t part_count) {
+  ByteReader reader(as_byte_span(list));
+  std::vector<std::string_view> parts(part_count);
+  for (std::string_view& part : parts)
+    part = as_string_view(reader.read_bytes(reader.read<std::uint32_t>()));
+  if (!reader.is_complete()) return std::nullopt;
+  return parts;
+}
 
 // The header of a MessageType::PartFragment message, which the fragment's bytes follow.
 struct PartFragmentHeader {

@@ -1,5 +1,8 @@
 #include "transport/network.h"
 
+#include <list>
+
+#include "runtime/loop_thread.h"
 #include "security/node_signature.h"
 #include "transport/datagram/udp_transport.h"
 #include "transport/resolver.h"
@@ -26,6 +29,28 @@ constexpr ConnectionId first_webrtc_connection = ConnectionId{3} << 60;
 constexpr int max_port_attempt_count = 16;
 // A listener receives feedback and requests, and media only from an outbound-only encoder.
 constexpr Duration listener_polling_interval = 4ms;
+
+// An HttpServer on a thread of its own, whose routes run on another loop.
+class BulkServerThread {
+ public:
+  BulkServerThread(EventLoop& router_loop, const HttpRouter& router, const TlsClientSettings& tls,
+                   std::function<void()> initialize_thread)
+      : websockets_(WebSocketTransport::create(loop_, tls, first_websocket_connection)),
+        server_(HttpServer::create(loop_, [tls] { return tls.context; }, router_, *websockets_)) {
+    router_.add_route("", {Role::Viewer}, make_forwarding_handler(loop_, router_loop, router));
+    loop_.post([initialize = std::move(initialize_thread)](TimePoint) { initialize(); });
+    thread_.emplace(loop_);
+  }
+
+  HttpServer& get_server() { return *server_; }
+
+ private:
+  EventLoop loop_;
+  HttpRouter router_;
+  std::unique_ptr<WebSocketTransport> websockets_;  // Has no handler, so it refuses every upgrade.
+  std::unique_ptr<HttpServer> server_;
+  std::optional<LoopThread> thread_;
+};
 
 class SocketNetwork final : public Network {
  public:
@@ -125,6 +150,12 @@ class SocketNetwork final : public Network {
 
   void reserve_rig_threads(int thread_count) override {
     rig_websockets_.reserve_threads(thread_count);
+  }
+
+  void add_bulk_thread(std::function<void()> initialize_thread) override {
+    server_->add_bulk_server(
+        bulk_threads_.emplace_back(loop_, router_, tls_, std::move(initialize_thread))
+            .get_server());
   }
 
   const UdpCounters& get_udp_counters() const override {
@@ -260,12 +291,13 @@ class SocketNetwork final : public Network {
   std::unique_ptr<HttpClient> http_client_;
   HttpRouter router_;
   HttpRouter web_router_;
+  std::list<BulkServerThread> bulk_threads_;
   std::unique_ptr<HttpServer> server_;
   std::unique_ptr<HttpServer> web_server_;
 };
 
 Result<TlsClientSettings> make_tls_settings(const NetworkOptions& options) {
-  auto context = create_cluster_tls_context(options.credentials);
+  auto context = create_cluster_tls_context(options.credentials, options.is_bulk_client);
   VOXCAST_RETURN_IF_ERROR(context);
   TlsClientSettings settings{.context = *std::move(context)};
   std::string source_host = options.source_ip;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -22,6 +23,7 @@ struct NetworkOptions {
   std::optional<Address> listen_address;
   // The source IP address of outgoing connections. Default: that of listen_address, if any.
   std::string source_ip;
+  bool is_bulk_client = false;  // See Network::add_bulk_thread().
 };
 
 struct WebListenerOptions {
@@ -66,6 +68,11 @@ class Network : public Transport, public HttpClient {
   // Later WebSocket connections to rigs are read and decrypted on this many threads, or on more if
   // an earlier call asked for more. The handler still runs on this Network's loop.
   virtual void reserve_rig_threads(int thread_count) = 0;
+
+  // Starts a thread for the HTTPS connections of clients with is_bulk_client, so that encrypting
+  // large responses does not delay this Network's loop. Routes still run on that loop. The thread
+  // first calls initialize_thread. Requires a listen_address.
+  virtual void add_bulk_thread(std::function<void()> initialize_thread) = 0;
 
   // Returns one Network for each of loops. They take over this one's web connections and its
   // viewers on UDP; web routes still run on this one's loop. Requires a listen_address. Call it

@@ -1,6 +1,7 @@
 #include "archive/rewind/rewind_service.h"
 
 #include "archive/archive_routes.h"
+#include "archive/rewind/playable_show.h"
 #include "archive/stage_history_fixture.h"
 #include "protocol/field_serialization.h"
 
@@ -30,10 +31,23 @@ class RewindServiceTest : public StageHistoryTest {
   }
 
   Result<SegmentHead> fetch_head(SegmentIndex index, const std::vector<TimeRange>& ranges) {
-    const auto bytes =
-        call_as_relay(rewind_routes::read_part, serialize_fields(PartKey{stage, {index}, ranges}));
-    VOXCAST_RETURN_IF_ERROR(bytes);
-    return parse_head(as_byte_span(*bytes), index);
+    const auto list = call_as_relay(rewind_routes::read_parts,
+                                    serialize_fields(PartsQuery{{stage, {index}, ranges}, {0}}));
+    VOXCAST_RETURN_IF_ERROR(list);
+    return parse_head(as_byte_span(parse_part_list(*list, 1).value().front()), index);
+  }
+
+  Result<std::string> fetch_parts(const ShowTimeline& timeline, SegmentIndex index,
+                                  std::vector<std::uint32_t> part_indexes) {
+    return call_as_relay(
+        rewind_routes::read_parts,
+        serialize_fields(PartsQuery{{stage, {index}, timeline.list_segment_ranges(index)},
+                                    std::move(part_indexes)}));
+  }
+
+  SharedContents& get_segment_file(SegmentIndex index) {
+    const SegmentId id = list_segments(index)->at(0);
+    return nodes[0].disk.files.at(get_segment_path(id.key, id.hash));
   }
 };
 
@@ -129,12 +143,69 @@ TEST_F(RewindServiceTest, ReadsASegmentOnceForAllItsParts) {
   const ShowTimeline timeline = fetch_timeline();
   const SegmentIndex index = get_segment_index(timeline.get_start_time()) + 1;
   for (const std::uint32_t part_index : {0U, get_part_index(0, 1), get_part_index(0, 2), 0U}) {
-    EXPECT_TRUE(
-        call_as_relay(rewind_routes::read_part,
-                      serialize_fields(PartKey{
-                          stage, {index, part_index}, timeline.list_segment_ranges(index)})));
+    const Result<std::string> list = fetch_parts(timeline, index, {part_index});
+    ASSERT_TRUE(list);
+    EXPECT_FALSE(parse_part_list(*list, 1).value().front().empty());
   }
   EXPECT_EQ(nodes[0].service->get_status().rewind_read_count, 1);
+}
+
+TEST_F(RewindServiceTest, AnswersWithThePartsThatAStaticExportHas) {
+  record_for(5s);
+  const ShowTimeline timeline = fetch_timeline();
+  const SegmentIndex index = get_segment_index(timeline.get_start_time()) + 1;
+  std::vector<std::uint32_t> part_indexes;
+  std::vector<std::string_view> expected_parts;
+  const PackedSegment exported =
+      pack_on_air_media(*parse_segment(*get_segment_file(index)), timeline.ranges);
+  ASSERT_GE(exported.size(), 3);
+  for (const auto& [part_index, part] : exported) {
+    part_indexes.push_back(part_index);
+    expected_parts.emplace_back(part);
+  }
+  part_indexes.push_back(get_part_index(7, 1));
+  expected_parts.emplace_back();
+  EXPECT_EQ(*fetch_parts(timeline, index, part_indexes), serialize_part_list(expected_parts));
+  EXPECT_FALSE(fetch_parts(timeline, index, {2, 2}));
+}
+
+TEST_F(RewindServiceTest, ServesNothingFromAFileThatHoldsAnotherSegment) {
+  record_for(5s);
+  const ShowTimeline timeline = fetch_timeline();
+  const SegmentIndex index = get_segment_index(timeline.get_start_time()) + 1;
+  const SharedContents other_contents = get_segment_file(index + 1);
+  get_segment_file(index) = other_contents;
+  EXPECT_FALSE(fetch_parts(timeline, index, {0}));
+  EXPECT_TRUE(fetch_parts(timeline, index + 1, {0}));
+}
+
+TEST_F(RewindServiceTest, QueuedReadsStartWithHeadsAndFailAfterTheQueueTimeout) {
+  constexpr std::size_t running_count = RewindService::max_concurrent_read_count;
+  record_for(4 * running_count * 1s);
+  const ShowTimeline timeline = fetch_timeline();
+  SegmentIndex index = get_segment_index(timeline.get_start_time());
+  VirtualHttpClient relay(clock, servers, Role::Relay, "relay");
+  std::map<FetchPriority, std::vector<int>> statuses;
+  const auto request_segments = [&](FetchPriority priority) {
+    for (std::size_t count = 0; count < running_count; ++count) {
+      ++index;
+      const PartsQuery query{{stage, {index}, timeline.list_segment_ranges(index)}, {0}, priority};
+      relay.send_request({"a"}, Role::Archive,
+                         {.target = rewind_routes::read_parts, .body = serialize_fields(query)}, 5s,
+                         [&statuses, priority](TimePoint, const Result<HttpResponse>& response) {
+                           statuses[priority].push_back(response ? response->status : 0);
+                         });
+    }
+    clock.advance_by(10ms);
+  };
+  jobs.duration = RewindService::queue_timeout * 2 / 3;
+  for (const FetchPriority priority :
+       {FetchPriority::MissedDetail, FetchPriority::DetailAhead, FetchPriority::HeadAhead})
+    request_segments(priority);
+  clock.advance_by(2s);
+  EXPECT_EQ(statuses[FetchPriority::MissedDetail], std::vector(running_count, 200));
+  EXPECT_EQ(statuses[FetchPriority::HeadAhead], std::vector(running_count, 200));
+  EXPECT_EQ(statuses[FetchPriority::DetailAhead], std::vector(running_count, 503));
 }
 
 TEST_F(RewindServiceTest, GivesARelayNothingElse) {

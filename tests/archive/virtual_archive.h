@@ -150,9 +150,9 @@ class VirtualArchive {
   }
 
   void start_node(Node& node) {
-    node.service =
-        std::make_unique<ArchiveService>(node.client, store, node.disk, node.name, ++run_count_,
-                                         make_test_document_signer(Role::Archive, node.name), jobs);
+    node.service = std::make_unique<ArchiveService>(
+        node.client, store, node.disk, node.name, ++run_count_,
+        make_test_document_signer(Role::Archive, node.name), jobs, RewindResources{&jobs});
     node.service->set_membership(membership);
     clock.machines.push_back(node.service.get());
     connect_node(node);

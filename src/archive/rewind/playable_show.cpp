@@ -81,7 +81,8 @@ ShowTimeline make_latest_timeline(const StageHistory& history,
   return timeline;
 }
 
-PackedSegment pack_on_air_media(Segment segment, const std::vector<TimeRange>& on_air_ranges) {
+PackedSegment pack_on_air_media(Segment segment, const std::vector<TimeRange>& on_air_ranges,
+                                const BorrowedPayloads& borrowed) {
   const auto is_on_air = [&](ClusterTime time) {
     return !segment.is_off_air(time) && std::ranges::any_of(on_air_ranges, [&](TimeRange range) {
       return range.contains_time(time);
@@ -99,7 +100,7 @@ PackedSegment pack_on_air_media(Segment segment, const std::vector<TimeRange>& o
   }
   std::erase_if(segment.audio_packets,
                 [&](const AudioPacket& packet) { return !is_on_air(packet.capture_time); });
-  return pack_segment(frames, std::move(segment.audio_packets));
+  return pack_segment(frames, std::move(segment.audio_packets), borrowed);
 }
 
 }  // namespace voxcast

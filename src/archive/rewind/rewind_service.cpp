@@ -6,6 +6,7 @@
 
 #include "archive/migration/legacy_history.h"
 #include "archive/rewind/playable_show.h"
+#include "archive/storage/sealed_file.h"
 #include "protocol/field_serialization.h"
 
 namespace voxcast {
@@ -42,10 +43,10 @@ void RewindService::set_membership(const Membership& membership) {
 }
 
 Task<Result<std::string>> RewindService::serve_request(std::string target, std::string body) {
-  if (target == rewind_routes::read_part) {
-    Result<PartKey> key = parse_fields<PartKey>(body);
-    VOXCAST_CO_RETURN_IF_ERROR(key);
-    co_return co_await read_part(*std::move(key));
+  if (target == rewind_routes::read_parts) {
+    Result<PartsQuery> query = parse_fields<PartsQuery>(body);
+    VOXCAST_CO_RETURN_IF_ERROR(query);
+    co_return co_await read_parts(*std::move(query));
   }
   if (target != rewind_routes::read_timeline)
     co_return make_error(ErrorCode::PermissionDenied, "role relay may not request " + target);
@@ -104,47 +105,79 @@ Task<Result<RewindService::SharedView>> RewindService::fetch_view(StageName name
   co_return SharedView(std::move(view));
 }
 
-Task<Result<std::string>> RewindService::read_part(PartKey key) {
+Task<Result<std::string>> RewindService::read_parts(PartsQuery query) {
+  const PartKey& key = query.head_key;
+  if (key.id.part_index != PartId::head_index ||
+      std::ranges::adjacent_find(query.part_indexes, std::greater_equal()) !=
+          query.part_indexes.end()) {
+    co_return make_error(ErrorCode::InvalidInput,
+                         "expected the key of a head, and part_indexes in increasing order");
+  }
   const Result<SharedView> view = co_await get_view(key.stage);
   VOXCAST_CO_RETURN_IF_ERROR(view);
   // The relay's timeline may be from a node that is ahead of this one.
   if (key.on_air_ranges.empty() ||
       key.on_air_ranges != (*view)->timeline.list_segment_ranges(key.id.segment_index)) {
-    co_return make_error(ErrorCode::Unavailable,
+    co_return make_error(ErrorCode::Conflict,
                          fmt::format("the timeline differs in interval {}", key.id.segment_index));
   }
-  const std::uint32_t part_index = std::exchange(key.id.part_index, PartId::head_index);
-  SharedSegment segment;
-  if (const SharedSegment* cached = segments_.find_value(key)) {
-    segment = *cached;
-  } else {
-    if (!reads_.contains(key)) {
-      if (queued_reads_.size() >= max_queued_read_count)
-        co_return make_error(ErrorCode::Unavailable, "too many segments are queued for relays");
-      reads_[key] = std::make_shared<SharedOutcome<SharedSegment>>();
-      queued_reads_.emplace_back(key, *view);
-    }
-    const auto outcome = reads_.at(key);
-    start_queued_reads();
-    const Result<SharedSegment> loaded = co_await await_outcome(outcome);
-    VOXCAST_CO_RETURN_IF_ERROR(loaded);
-    segment = *loaded;
+  const Result<SharedSegment> segment = co_await get_segment(key, query.priority, *view);
+  VOXCAST_CO_RETURN_IF_ERROR(segment);
+  std::vector<std::string_view> parts;
+  for (const std::uint32_t index : query.part_indexes) {
+    const auto part = (*segment)->find(index);
+    parts.push_back(part == (*segment)->end() ? std::string_view() : part->second);
   }
-  if (segment->contains(part_index)) co_return segment->at(part_index);
-  co_return make_error(ErrorCode::NotFound,
-                       fmt::format("interval {} has no part {}", key.id.segment_index, part_index));
+  co_return serialize_part_list(parts);
+}
+
+Task<Result<RewindService::SharedSegment>> RewindService::get_segment(PartKey key,
+                                                                      FetchPriority priority,
+                                                                      SharedView view) {
+  if (const SharedSegment* cached = segments_.find_value(key)) co_return *cached;
+  queue_read(key, priority, std::move(view));
+  const auto outcome = reads_.at(key).outcome;
+  start_queued_reads();
+  if (const auto read = reads_.find(key); read != reads_.end() && read->second.queue_position) {
+    timer_.start_timer(
+        queue_timeout, [this, key, weak_outcome = std::weak_ptr(outcome)](TimePoint, const Error&) {
+          const auto read = reads_.find(key);
+          if (read == reads_.end() || read->second.outcome != weak_outcome.lock() ||
+              !read->second.queue_position)
+            return;
+          queued_reads_.erase(*read->second.queue_position);
+          reads_.extract(read).mapped().outcome->set_result(
+              make_error(ErrorCode::Unavailable, "too many segments are queued for relays"));
+        });
+  }
+  co_return co_await await_outcome(outcome);
+}
+
+// Raises the priority of a read that is already queued.
+void RewindService::queue_read(const PartKey& key, FetchPriority priority, SharedView view) {
+  const auto [entry, is_new] = reads_.try_emplace(key);
+  Read& read = entry->second;
+  if (is_new) {
+    read = {std::make_shared<SharedOutcome<SharedSegment>>(), std::move(view)};
+  } else if (read.queue_position && priority < read.queue_position->first) {
+    queued_reads_.erase(*read.queue_position);
+  } else {
+    return;
+  }
+  read.queue_position = {priority, queued_read_total_++};
+  queued_reads_[*read.queue_position] = key;
 }
 
 void RewindService::start_queued_reads() {
   while (!queued_reads_.empty() &&
          reads_.size() - queued_reads_.size() < max_concurrent_read_count) {
-    const std::pair<PartKey, SharedView> read = std::move(queued_reads_.front());
-    queued_reads_.pop_front();
-    tasks_.start_task(load_segment(read.first, read.second),
-                      [this, key = read.first](Result<SharedSegment> segment) {
-                        reads_.extract(key).mapped()->set_result(std::move(segment));
-                        start_queued_reads();
-                      });
+    const PartKey key = std::move(queued_reads_.extract(queued_reads_.begin()).mapped());
+    Read& read = reads_.at(key);
+    read.queue_position.reset();
+    tasks_.start_task(load_segment(key, read.view), [this, key](Result<SharedSegment> segment) {
+      reads_.extract(key).mapped().outcome->set_result(std::move(segment));
+      start_queued_reads();
+    });
   }
 }
 
@@ -153,18 +186,37 @@ Task<Result<RewindService::SharedSegment>> RewindService::load_segment(PartKey k
   const SegmentKey segment_key{key.stage, key.id.segment_index};
   const Result<SegmentId> id = co_await find_segment_id(segment_key);
   VOXCAST_CO_RETURN_IF_ERROR(id);
-  const Result<SharedContents> contents = co_await replica_.read_segment(*id);
-  VOXCAST_CO_RETURN_IF_ERROR(contents);
+  Completion<Result<SharedContents>> file_read;
+  disk_.read_file(get_segment_path(id->key, id->hash), file_read.make_callback());
+  Result<SharedContents> contents = co_await file_read;
+  Result<SharedSegment> packed = co_await pack_file(*id, std::move(contents), key, view);
+  if (!packed) {
+    // The replica may still have the segment in memory, and records a file as corrupt.
+    contents = co_await replica_.read_segment(*id);
+    packed = co_await pack_file(*id, std::move(contents), key, view);
+  }
+  VOXCAST_CO_RETURN_IF_ERROR(packed);
   ++read_count_;
-  auto pack = [contents = *contents, view, ranges = key.on_air_ranges]() -> Result<SharedSegment> {
-    Result<Segment> segment = parse_segment(*contents);
+  segments_.insert_value(key, *packed, sum_part_sizes(**packed));
+  co_return packed;
+}
+
+Task<Result<RewindService::SharedSegment>> RewindService::pack_file(SegmentId id,
+                                                                    Result<SharedContents> contents,
+                                                                    PartKey key, SharedView view) {
+  VOXCAST_CO_RETURN_IF_ERROR(contents);
+  auto pack = [hash = id.hash, contents = *std::move(contents), view,
+               ranges = key.on_air_ranges]() -> Result<SharedSegment> {
+    if (compute_archive_hash(*contents) != hash)
+      return make_error(ErrorCode::Corrupt, "the segment's file does not match its hash");
+    BorrowedPayloads payloads;
+    Result<Segment> segment = parse_segment(*contents, &payloads);
     VOXCAST_RETURN_IF_ERROR(segment);
     view->history.correct_off_air_times(*segment);
-    return std::make_shared<const PackedSegment>(pack_on_air_media(*std::move(segment), ranges));
+    return std::make_shared<const PackedSegment>(
+        pack_on_air_media(*std::move(segment), ranges, payloads));
   };
-  const Result<SharedSegment> packed = co_await jobs_.run_job(std::move(pack));
-  if (packed) segments_.insert_value(key, *packed, sum_part_sizes(**packed));
-  co_return packed;
+  co_return co_await jobs_.run_job(std::move(pack));
 }
 
 // A report never changes, so its hash can be kept.

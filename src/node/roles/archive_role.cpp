@@ -1,23 +1,31 @@
+#include <algorithm>
+
 #include "archive/archive_node.h"
 #include "archive/archive_routes.h"
 #include "archive/storage/file_disk.h"
 #include "control/remote_store.h"
 #include "encoder/heap_reserve.h"
+#include "encoder/thread_priority.h"
 #include "node/roles/relay_status_json.h"
 #include "node/roles/roles.h"
 #include "node/roles/viewing_hosting.h"
+#include "runtime/platform.h"
 
 namespace voxcast {
 namespace {
 
 constexpr std::uint64_t reserved_disk_size = 512 << 20;
+constexpr int recording_thread_count = 2;  // A merge then does not delay the next second.
+constexpr int max_rewind_thread_count = 4;
 
 class ThreadedJobRunner : public JobRunner {
  public:
-  explicit ThreadedJobRunner(EventLoop& loop) : loop_(loop) {}
+  ThreadedJobRunner(EventLoop& loop, int thread_count, bool is_background)
+      : loop_(loop), is_background_(is_background), workers_(thread_count) {}
 
   void start_job(const std::function<void()>& job, const Callback& callback) override {
     workers_.post_job([this, job, callback] {
+      if (is_background_) set_background_priority();
       job();
       loop_.post([callback](TimePoint now) { callback(now, {}); });
     });
@@ -25,7 +33,8 @@ class ThreadedJobRunner : public JobRunner {
 
  private:
   EventLoop& loop_;
-  WorkerPool workers_{2};  // A merge then does not delay the next second.
+  bool is_background_;
+  WorkerPool workers_;
 };
 
 nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk& disk) {
@@ -59,9 +68,13 @@ nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk&
 Status run_archive_role(RoleHost& host) {
   configure_heap(/*is_shared=*/false);
   NodeProcess& process = host.get_process();
-  ThreadedJobRunner jobs(process.get_loop()), rewind_jobs(process.get_loop());
+  ThreadedJobRunner jobs(process.get_loop(), recording_thread_count, /*is_background=*/false);
+  // Each packs about 1,000 seconds of a solo act a second, or encrypts 5 Gbit/s.
+  const int rewind_thread_count = std::min(count_available_cores(), max_rewind_thread_count);
+  ThreadedJobRunner rewind_jobs(process.get_loop(), rewind_thread_count, /*is_background=*/true);
   Network& network = process.get_network();
   FileDisk disk(process.get_loop(), process.get_data_directory(), reserved_disk_size);
+  FileDisk rewind_disk(process.get_loop(), process.get_data_directory(), reserved_disk_size);
   RemoteStore store(network, process.get_config().get_advertised_addresses(Role::Control));
   NodeConnectivity& connectivity = host.get_connectivity();
   ArchiveNode node(connectivity.get_transport(), connectivity.get_http_client(), store, disk,
@@ -70,12 +83,14 @@ Status run_archive_role(RoleHost& host) {
                     .seed = generate_run_seed(),
                     .signer = process.get_signer(),
                     .jobs = &jobs,
-                    .rewind_jobs = &rewind_jobs});
+                    .rewind = {&rewind_jobs, &rewind_disk}});
   network.add_route(archive_routes::prefix, {Role::Archive, Role::Operator},
                     std::bind_front(&ArchiveNode::handle_request, &node));
   const auto viewings = serve_viewing_records(process);
   network.add_route(rewind_routes::prefix, {Role::Relay},
                     std::bind_front(&ArchiveNode::handle_request, &node));
+  for (int index = 0; index < rewind_thread_count; ++index)
+    network.add_bulk_thread(set_background_priority);
   host.run_role(node, [&](TimePoint) {
     nlohmann::json description = describe_archive(node.get_status(), disk);
     if (description["error"].get<std::string>().empty())

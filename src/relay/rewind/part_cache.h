@@ -27,6 +27,9 @@ struct PartFetch {
   PartKey key;
   TimePoint start_time;
   std::shared_ptr<const Membership> membership;
+  bool is_read_ahead = false;
+  // Not a fetch of its own: a viewer now waits for the part, which is being read ahead.
+  bool is_promotion = false;
 };
 
 struct PartCacheStatus {
@@ -38,11 +41,11 @@ struct PartCacheStatus {
 // that was requested within timeline_lease_duration lists its segment, with the same on-air time.
 class PartCache {
  public:
-  // Bounds the memory of responses in transit.
-  static constexpr std::size_t max_fetch_count = 512;
+  // Parts that are waited for. A position has about ten in progress for a third of the time.
+  static constexpr std::size_t max_fetch_count = 8192;
 
   // start_fetch runs on the thread of find_part(), and must not call the cache before it returns.
-  // Each call must be answered by finish_fetch().
+  // Each call except a promotion must be answered by finish_fetch().
   PartCache(std::size_t capacity, std::function<void(PartFetch)> start_fetch)
       : start_fetch_(std::move(start_fetch)), parts_(capacity) {}
 
@@ -57,6 +60,10 @@ class PartCache {
     std::shared_ptr<const CachedPart> serialized_timeline;
     TimePoint lease_start_time = TimePoint::min();
   };
+  struct RunningFetch {
+    PartRefusalCause cause;  // The answer until it ends.
+    bool is_read_ahead;
+  };
   struct Failure {
     PartRefusalCause cause = PartRefusalCause::ArchiveUnavailable;
     TimePoint retry_time;
@@ -69,8 +76,9 @@ class PartCache {
   mutable std::mutex mutex_;
   std::map<StageName, Stage> stages_;
   LruCache<PartKey, std::shared_ptr<const CachedPart>> parts_;
-  std::map<PartKey, PartRefusalCause> fetches_;  // In progress, with the answer until they end.
+  std::map<PartKey, RunningFetch> fetches_;
   std::map<PartKey, Failure> failures_;
+  TimePoint failure_sweep_time_ = TimePoint::min();
   std::uint64_t fetched_part_count_ = 0;
 };
 

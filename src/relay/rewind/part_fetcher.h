@@ -2,6 +2,9 @@
 
 #include <deque>
 #include <map>
+#include <memory>
+#include <utility>
+#include <vector>
 
 #include "cluster/http_call.h"
 #include "relay/rewind/part_cache.h"
@@ -14,9 +17,10 @@ class PartFetcher : public StateMachine {
  public:
   // The archive nodes that rank first for a stage hold its segments.
   static constexpr std::size_t holder_count = 3;
-
-  // Each needs a connection of its own.
-  static constexpr std::size_t max_running_fetch_count = 64;
+  // Each needs a connection of its own. A position takes two requests a second.
+  static constexpr std::size_t max_running_batch_count = 128;
+  // A viewer requests the parts of a segment within this time, so one request reads them all ahead.
+  static constexpr Duration batch_delay = 300ms;
 
   PartFetcher(HttpClient& client, PartCache& cache) : client_(client), cache_(cache) {}
 
@@ -26,26 +30,36 @@ class PartFetcher : public StateMachine {
   TimePoint get_next_timeout() const override;
 
  private:
-  struct Attempt {
-    PartFetch fetch;
+  // The fetches that one request answers: a timeline, a head, or detail of one segment.
+  struct Batch {
+    std::map<std::uint32_t, PartFetch> fetches;  // By part index.
+    FetchPriority priority = FetchPriority::DetailAhead;
+    bool is_started = false, is_finished = false;
     std::vector<NodeRecord> nodes;  // Not yet asked; the next is last.
     int running_request_count = 0;
-    bool is_finished = false;
-    NodeName last_node = {};
-  };
-  using SharedAttempt = std::shared_ptr<Attempt>;
+    NodeName last_node;
+    TimePoint hedge_time = no_timeout;
 
-  void start_attempt(TimePoint now, PartFetch fetch);
-  void ask_next_node(TimePoint now, const SharedAttempt& attempt);
-  void handle_response(TimePoint now, const SharedAttempt& attempt, const NodeName& node,
-                       Result<HttpResponse> response);
+    const PartFetch& get_first_fetch() const { return fetches.begin()->second; }
+  };
+  using SharedBatch = std::shared_ptr<Batch>;
+
+  void start_queued_batches(TimePoint now);
+  void start_batch(TimePoint now, const SharedBatch& batch);
+  void ask_next_node(TimePoint now, const SharedBatch& batch);
+  void handle_response(TimePoint now, const SharedBatch& batch, const NodeName& node,
+                       TimePoint request_time, Result<HttpResponse> response);
+  void finish_batch(TimePoint now, Batch& batch, TimePoint request_time, Result<std::string> body);
 
   HttpClient& client_;
   PartCache& cache_;
-  std::size_t running_fetch_count_ = 0;
-  std::deque<PartFetch> queued_heads_, queued_details_;
+  std::map<PartKey, SharedBatch> open_batches_;  // Not yet started.
+  // These three may still list a batch that has started.
+  std::deque<std::pair<TimePoint, SharedBatch>> delayed_batches_;
+  std::multimap<FetchPriority, SharedBatch> queued_batches_;
   // A node that has not answered by then is asked last for a while, and another is asked too.
-  std::multimap<TimePoint, SharedAttempt> hedges_;
+  std::deque<std::pair<TimePoint, SharedBatch>> hedges_;
+  std::size_t running_batch_count_ = 0;
   std::map<NodeName, TimePoint> backoff_end_times_;
 };
 

@@ -22,6 +22,7 @@ constexpr std::size_t packet_overhead_size = 56;        // SRTP, UDP and IPv4.
 // Below the load at which a relay refuses viewers, and at which live ones leave it.
 constexpr double max_cpu_load = 0.7;
 constexpr double max_egress_fraction = 0.8;
+constexpr double machine_cap_fraction = 0.5;  // Of what a saturated machine leaves a live viewer.
 // For each update.
 constexpr double max_decrease_factor = 0.6, max_increase_factor = 1.1, egress_gain = 0.3;
 constexpr double min_rate_limit_mbps = 0.5;
@@ -96,6 +97,9 @@ std::uint64_t PartServer::update_rate_limit(TimePoint now, const SpareCapacity& 
   if (pressure > 1 && capacity.viewer_count > 0)
     rate_limit_mbps_ =
         std::min(rate_limit_mbps_, 3 * egress_mbps_ / static_cast<double>(capacity.viewer_count));
+  if (capacity.machine_rate_cap_mbps > 0)
+    rate_limit_mbps_ =
+        std::min(rate_limit_mbps_, machine_cap_fraction * capacity.machine_rate_cap_mbps);
   // One viewer's burst must fit the spare egress too.
   rate_limit_mbps_ =
       std::clamp(std::min(rate_limit_mbps_ * std::max(1 / pressure, max_decrease_factor),

@@ -9,10 +9,11 @@ namespace voxcast {
 
 // What a thread of a relay has to spare for time-shifted viewers.
 struct SpareCapacity {
-  std::size_t viewer_count = 0;  // Time-shifted.
-  double cpu_load = 0;           // Of the whole thread, on the scale of RelayLoad.
-  double egress_mbps = 0;        // The thread's share, less what live viewers can use.
-  bool is_shedding = false;      // Live viewers get less than they can use.
+  std::size_t viewer_count = 0;      // Time-shifted.
+  double cpu_load = 0;               // Of the whole thread, on the scale of RelayLoad.
+  double egress_mbps = 0;            // The thread's share, less what live viewers can use.
+  bool is_shedding = false;          // Live viewers get less than they can use.
+  double machine_rate_cap_mbps = 0;  // Of each live viewer, on a saturated machine; 0 for none.
 };
 
 // What a PartServer keeps for one session.

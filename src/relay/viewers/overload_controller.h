@@ -41,6 +41,8 @@ class OverloadController {
   CpuGovernor& get_cpu_governor() { return cpu_; }
   void fill_report(ShardReport& report) const;
 
+  double get_rate_cap_mbps() const { return rate_cap_mbps_; }  // 0 for none.
+
  private:
   // Returns how many more viewers the thread's CPU can serve at full detail.
   std::size_t count_spare_streams() const {

@@ -23,7 +23,8 @@ void ViewerShard::handle_part_request(TimePoint now, ViewerSession& session, Byt
 void ViewerShard::update_part_rate(TimePoint now) {
   SpareCapacity capacity{
       .cpu_load = overload_.get_cpu_governor().get_load(),
-      .is_shedding = fan_out_.get_stream_count() > 0 && overload_.get_load().is_overloaded()};
+      .is_shedding = fan_out_.get_stream_count() > 0 && overload_.get_load().is_overloaded(),
+      .machine_rate_cap_mbps = overload_.get_rate_cap_mbps()};
   std::vector<ReservationId> reservation_ids;
   for (const auto& [connection, session] : sessions_) {
     if (!session.is_active()) continue;

@@ -23,11 +23,14 @@ int select_context(SSL* ssl, int* /*alert*/, void* cluster_context) {
 
 }  // namespace
 
-Result<SslContextPointer> create_cluster_tls_context(const Credentials& credentials) {
+Result<SslContextPointer> create_cluster_tls_context(const Credentials& credentials,
+                                                     bool is_bulk_client) {
   auto context = create_cluster_context(TLS_method(), credentials);
   VOXCAST_RETURN_IF_ERROR(context);
   SSL_CTX_set_min_proto_version(context->get(), TLS1_2_VERSION);
-  negotiate_node_protocol(**context, protocol_list);
+  const std::string bulk_entry = static_cast<char>(bulk_marker.size()) + std::string(bulk_marker);
+  negotiate_node_protocol(**context,
+                          (is_bulk_client ? bulk_entry : "") + std::string(protocol_list));
   return context;
 }
 

@@ -14,6 +14,7 @@
 #include "transport/handshake_scheduler.h"
 #include "transport/proof_text.h"
 #include "transport/stream/beast_stream.h"
+#include "transport/stream/cluster_alpn.h"
 #include "transport/stream/http_fields.h"
 #include "transport/stream/stream_limits.h"
 
@@ -119,8 +120,7 @@ class BeastHttpServer final : public HttpServer, public StateMachine, public Idl
   Status open_listener(const TcpListenerOptions& options) {
     auto listener =
         TcpListener::open(loop_, options, [this](auto stream, const SocketAddress& peer) {
-          const auto connection = std::make_shared<ServerConnection>(std::move(stream), peer);
-          connections_.push_back(*connection);
+          const SharedConnection connection = add_connection(std::move(stream), peer);
           connection->stream->set_deadline(transport_handshake_timeout);
           connection->stream->peek_first_bytes([this, connection](std::string_view bytes) {
             handle_first_bytes(connection, bytes);
@@ -132,6 +132,10 @@ class BeastHttpServer final : public HttpServer, public StateMachine, public Idl
   }
 
   std::uint16_t get_port() const override { return listener_->get_port(); }
+
+  void add_bulk_server(HttpServer& server) override {
+    bulk_servers_.push_back(&static_cast<BeastHttpServer&>(server));
+  }
 
   void set_handshake_classifier(HandshakeClassifier& classifier) override {
     classifier_ = &classifier;
@@ -161,8 +165,25 @@ class BeastHttpServer final : public HttpServer, public StateMachine, public Idl
                               anonymous_delay_factor * (get_thread_cpu_time() - start_cpu_time));
   }
 
+  SharedConnection add_connection(std::shared_ptr<TcpStream> stream, const SocketAddress& peer) {
+    auto connection = std::make_shared<ServerConnection>(std::move(stream), peer);
+    connections_.push_back(*connection);
+    return connection;
+  }
+
+  void move_to_bulk_server(const ServerConnection& connection) {
+    BeastHttpServer& server = *bulk_servers_[bulk_connection_count_++ % bulk_servers_.size()];
+    connection.stream->move_to_loop(
+        server.loop_, [&server, peer = connection.address](auto stream) {
+          server.queue_step(server.add_connection(std::move(stream), peer),
+                            &BeastHttpServer::start_handshake);
+        });
+  }
+
   // Only a viewer's WebSocket is ever refused, since a browser does not repeat a page load.
   void handle_first_bytes(const SharedConnection& connection, std::string_view bytes) {
+    if (!bulk_servers_.empty() && bytes.find(bulk_marker) != bytes.npos)
+      return move_to_bulk_server(*connection);
     if (const std::size_t offset = bytes.find(proof_marker); classifier_ && offset != bytes.npos) {
       const TimePoint now = get_monotonic_time();
       const auto priority = classifier_->classify_handshake(
@@ -303,11 +324,19 @@ class BeastHttpServer final : public HttpServer, public StateMachine, public Idl
   WebSocketTransport& websockets_;
   intrusive::list<ServerConnection, intrusive::constant_time_size<false>> connections_;
   HandshakeClassifier* classifier_ = nullptr;
+  std::vector<BeastHttpServer*> bulk_servers_;
+  std::size_t bulk_connection_count_ = 0;
   Scheduler steps_;
   std::unique_ptr<TcpListener> listener_;
 };
 
 }  // namespace
+
+std::unique_ptr<HttpServer> HttpServer::create(EventLoop& loop, ContextGetter get_context,
+                                               const HttpRouter& router,
+                                               WebSocketTransport& websockets) {
+  return std::make_unique<BeastHttpServer>(loop, std::move(get_context), router, websockets);
+}
 
 Result<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop,
                                                      const TcpListenerOptions& options,

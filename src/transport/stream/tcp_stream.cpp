@@ -96,6 +96,27 @@ class AsioTcpStream final : public TcpStream, public std::enable_shared_from_thi
     close();
   }
 
+  void move_to_loop(EventLoop& loop,
+                    std::function<void(std::shared_ptr<TcpStream>)> callback) override {
+    error_code error;
+    const asio::ip::tcp protocol = socket_.local_endpoint(error).protocol();
+    const TcpSocket::native_handle_type handle = socket_.release(error);
+    close();
+    if (error) return;
+    // The listener's quota is not thread-safe.
+    std::shared_ptr<void> slot(
+        nullptr, [&listener_loop = loop_, slot = std::move(quota_slot_)](void*) mutable {
+          listener_loop.post([slot = std::move(slot)](TimePoint) {});
+        });
+    loop.post([&loop, protocol, handle, slot = std::move(slot),
+               callback = std::move(callback)](TimePoint) {
+      TcpSocket socket(loop.get_io_context());
+      error_code ignored_error;  // The handshake then fails.
+      socket.assign(protocol, handle, ignored_error);
+      callback(create(loop, std::move(socket), slot));
+    });
+  }
+
   void accept_as_server(SSL_CTX* context, PeerCallback callback) override {
     if (context) tls_.emplace(socket_, SSL_new(context));
     start_handshake(asio::ssl::stream_base::server, callback);

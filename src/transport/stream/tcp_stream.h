@@ -45,6 +45,10 @@ class TcpStream {
   // In place of accept_as_server(): answers that the server is busy, in TLS or HTTP, and closes. A
   // TLS client fails with ErrorCode::LimitExceeded.
   virtual void refuse_as_server(bool uses_tls) = 0;
+  // In place of accept_as_server(): closes this stream, and calls callback on the thread of loop
+  // with another for the same connection. This stream's loop must outlive that stream.
+  virtual void move_to_loop(EventLoop& loop,
+                            std::function<void(std::shared_ptr<TcpStream>)> callback) = 0;
   virtual void accept_as_server(SSL_CTX* context, PeerCallback callback) = 0;
   // Requires a finished handshake. As check_node_protocol(), but passes for status_route.
   virtual Status check_protocol(const CertificateIdentity& peer, std::string_view target) = 0;

@@ -80,6 +80,17 @@ TEST_F(PartCacheTest, FetchesAPartAndItsSuccessorOnceForAnyNumberOfViewers) {
   EXPECT_TRUE(fetches.empty());
 }
 
+TEST_F(PartCacheTest, PromotesAPartThatIsBeingReadAheadOnceWhenAViewerRequestsIt) {
+  fetch_part(20);
+  find_part(21);
+  ASSERT_EQ(fetches.size(), 1);
+  EXPECT_TRUE(fetches[0].is_read_ahead);
+  find_part(22);
+  find_part(22);
+  EXPECT_EQ(std::ranges::count(fetches, true, &PartFetch::is_promotion), 1);
+  EXPECT_EQ(fetches.at(1).key, fetches[0].key);
+}
+
 TEST_F(PartCacheTest, StaysWithinItsCapacity) {
   for (SegmentIndex index = 10; index < 60; ++index) {
     EXPECT_TRUE(fetch_part(index).part);
@@ -134,6 +145,7 @@ TEST_F(PartCacheTest, DetailTakesOnlySpareCapacityWhileHeadsKeepFlowing) {
   EXPECT_LT(measure_rate_mbps(detail, {1, 0.9, 1000}), 2.1);
   EXPECT_LT(measure_rate_mbps(detail, {1, 0.2, 1000, true}), 2.1);
   EXPECT_GT(measure_rate_mbps(head, {1, 0.9, 0, true}), 1.5);
+  EXPECT_LT(measure_rate_mbps(detail, {1, 0.2, 1000, false, 12}), 8);
   allowance.rate_cap_mbps = 5;
   EXPECT_NEAR(measure_rate_mbps(detail, {1, 0.2, 1000}), 4.6, 0.4);
 }

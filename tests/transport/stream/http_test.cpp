@@ -1,4 +1,5 @@
 #include <filesystem>
+#include <future>
 #include <set>
 
 #include "transport/network_fixture.h"
@@ -43,6 +44,25 @@ TEST_F(HttpTest, LongestPrefixDecidesWhichRolesAreAllowed) {
   EXPECT_EQ(send_request(relay, address, {.target = "/echo/name"})->status, 403);
   EXPECT_EQ(send_request(viewer, address, {.target = "/echo/other"})->status, 200);
   EXPECT_EQ(send_request(viewer, address, {.target = "/missing"})->status, 404);
+}
+
+TEST_F(HttpTest, OnlyABulkClientUsesTheBulkThreadAndKeepsItsRole) {
+  std::promise<void> thread_start;
+  relay.network->add_bulk_thread([start = thread_start.get_future().share()] { start.wait(); });
+  Process bulk_archive(
+      loop, {.credentials = cluster.create_credentials(Role::Archive), .is_bulk_client = true});
+  EXPECT_FALSE(send_request(bulk_archive, address, {.target = "/echo"}, 100ms));
+  EXPECT_TRUE(send_request(archive, address, {.target = "/echo"}));
+
+  thread_start.set_value();
+  const std::string body(3 << 20, 'x');
+  EXPECT_TRUE(
+      send_request(bulk_archive, address, {.method = "POST", .target = "/echo", .body = body})
+          ->body == body);
+  EXPECT_EQ(send_request(bulk_archive, address, {.target = "/echo/name"})->body, "archive-1");
+  Process bulk_viewer(
+      loop, {.credentials = cluster.create_credentials(Role::Viewer), .is_bulk_client = true});
+  EXPECT_EQ(send_request(bulk_viewer, address, {.target = "/echo/name"})->status, 403);
 }
 
 TEST_F(HttpTest, CarriesHeadersAndRefusesALineBreakInThem) {

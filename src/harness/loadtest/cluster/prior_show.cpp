@@ -61,8 +61,8 @@ std::vector<Segment> cut_sample(const StageName& stage, const std::vector<Archiv
 }
 
 Segment shift_segment(Segment segment, IntervalIndex index) {
-  const Duration offset =
-      get_interval_start(index) - get_interval_start(std::exchange(segment.key.interval_index, index));
+  const Duration offset = get_interval_start(index) -
+                          get_interval_start(std::exchange(segment.key.interval_index, index));
   for (ArchivedFrame& frame : segment.frames) {
     for (SharedLayer& layer : frame) {
       auto shifted = std::make_shared<EncodedLayer>(*layer);
@@ -84,7 +84,8 @@ Result<std::filesystem::path> write_shared_file(std::span<const std::filesystem:
     std::error_code error;
     std::filesystem::create_directories((directory / name).parent_path(), error);
     if (&directory == &directories.front()) {
-      VOXCAST_RETURN_IF_ERROR(write_file(first_path, as_byte_span(contents), {.is_durable = false}));
+      VOXCAST_RETURN_IF_ERROR(
+          write_file(first_path, as_byte_span(contents), {.is_durable = false}));
     } else if (::link(first_path.c_str(), (directory / name).c_str()) != 0) {
       return make_errno_error("link " + (directory / name).string());
     }
@@ -142,7 +143,8 @@ Result<std::unique_ptr<PriorShow>> PriorShow::write(const Plan& plan, const Clus
   for (const Status& status : statuses) VOXCAST_RETURN_IF_ERROR(status);
   const FileDescriptor directory(::open(directories.front().c_str(), O_RDONLY | O_CLOEXEC));
   ::syncfs(directory.get());
-  show->eviction_thread_ = std::jthread([show = show.get()](const std::stop_token& token) { show->evict_periodically(token); });
+  show->eviction_thread_ = std::jthread(
+      [show = show.get()](const std::stop_token& token) { show->evict_periodically(token); });
   return show;
 }
 

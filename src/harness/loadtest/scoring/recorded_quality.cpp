@@ -229,11 +229,10 @@ void RecordedQuality::match_displayed_frames(const Plan& plan, const RunRecord& 
       ++displayed_count;
       unrecorded_count += !recording.has_layers_of(frame);
       if (!recorded || frame.stage_index >= std::ssize(record.captures) ||
-          frames_.contains(frame_id) ||
-          recorded->stage != plan.stages[frame.stage_index].name)
+          frames_.contains(frame_id) || recorded->stage != plan.stages[frame.stage_index].name)
         continue;
       if (const CaptureRecord* capture = find_frame_capture(
- record.captures[frame.stage_index], frame_id, frame_interval, frame_interval)) {
+              record.captures[frame.stage_index], frame_id, frame_interval, frame_interval)) {
         frames_[frame_id] = {recorded, capture, frame.stage_index};
       }
     }

@@ -126,7 +126,7 @@ IntervalSet RunContext::find_outages(Role role) const {
 const CaptureRecord* RunContext::find_capture(const DisplayRecord& frame) const {
   if (frame.stage_index >= std::ssize(record.captures)) return nullptr;
   return find_frame_capture(record.captures[frame.stage_index], frame.frame_id, frame_interval,
-                              frame_interval / 2);
+                            frame_interval / 2);
 }
 
 double RunContext::get_min_relay_share_mbps(int node_index, Interval interval) const {

@@ -104,9 +104,10 @@ void ViewerTimeline::add_frames() {
     ScoredFrame frame = score_frame(displayed, conditions, view_scorer);
     // Two streams may stamp one capture differently, so the true capture must advance as well.
     frame.is_in_order =
-        !previous || (displayed.frame_id.capture_time > previous->frame_id.capture_time &&
-                      (frame.stage_index != previous->stage_index || is_prior_frame(previous->frame_id) ||
-                       frame.capture_time > frames_.back().capture_time));
+        !previous ||
+        (displayed.frame_id.capture_time > previous->frame_id.capture_time &&
+         (frame.stage_index != previous->stage_index || is_prior_frame(previous->frame_id) ||
+          frame.capture_time > frames_.back().capture_time));
     frames_.push_back(frame);
     previous = &displayed;
   }
@@ -147,9 +148,10 @@ ScoredFrame ViewerTimeline::score_frame(const DisplayRecord& frame, const Condit
   scored.frame_index = capture->frame_index;
   scored.unavoidable_age =
       context.plan.stages[frame.stage_index].sensor_latency + conditions.propagation_delay;
-  scored.is_valid = frame.has_complete_references &&
-                    (!plan.rewind || is_prior_frame(frame.frame_id) || context.is_archived(*capture)) &&
-                    (!frame.checksum || context.quality.is_checksum_correct(frame));
+  scored.is_valid =
+      frame.has_complete_references &&
+      (!plan.rewind || is_prior_frame(frame.frame_id) || context.is_archived(*capture)) &&
+      (!frame.checksum || context.quality.is_checksum_correct(frame));
   scored.quality = context.quality.score_frame(*capture, frame);
   scored.has_base_quality =
       scored.is_valid && scored.quality.geometry_error_mm <= max_base_quality_error_mm;
