@@ -15,10 +15,6 @@ constexpr Duration max_peer_round_trip_time = 50ms;
 // A wider range is no better than the round trip of any viewer that has a picture.
 constexpr Duration max_range_width = max_frame_age;
 
-std::string_view get_top_region(std::string_view region) {
-  return region.substr(0, region.find('/'));
-}
-
 // The nearest nodes come first, as far as the regions' names show, and of those the node's own
 // role. Nodes at its own address probably share its clock.
 std::vector<const NodeRecord*> select_peers(const Membership& membership, const NodeRecord& self) {

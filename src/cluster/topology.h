@@ -15,6 +15,11 @@ inline constexpr std::size_t roots_per_region = 2;
 // A relay is the first or the second parent of at most this many relays, and never both.
 inline constexpr std::size_t max_child_count = 10;
 
+// Returns "europe" for "europe/paris/1".
+inline std::string_view get_top_region(std::string_view region) {
+  return region.substr(0, region.find('/'));
+}
+
 // Both return nullptr if the name is not listed.
 const NodeRecord* find_node(const Membership& membership, std::string_view name);
 const StageRecord* find_stage(const Membership& membership, std::string_view name);

@@ -14,6 +14,11 @@ constexpr std::size_t stages_per_message =
     (max_downlink_message_size - stage_list_header_size) / (max_name_size + 2);
 // A viewer compares its version twice a second, unless its relay is overloaded.
 constexpr std::size_t max_previous_version_count = 32;
+// More contacts do not fit one RelayList.
+constexpr std::size_t max_listed_relay_count = max_downlink_message_size / 8;
+// For a viewer that is refused again. Otherwise any relay is drawn, since all nearby ones may be
+// full.
+constexpr double nearby_redirect_probability = 0.75;
 
 RelayContact make_contact(const NodeRecord& node) {
   return {node.name, node.region, node.address, node.web_url};
@@ -72,7 +77,7 @@ void ViewerDirectory::apply_configuration(const ShardConfiguration& configuratio
 
 RelayList ViewerDirectory::draw_relay_list() {
   RelayList list{.directory_version = get_version(), .sender = own_contact_};
-  const std::array samples = {shuffle_relays(local_relays_), shuffle_relays(remote_relays_)};
+  const std::array samples = {shuffle_relays(local_relays_), draw_remote_relays()};
   std::size_t size = serialize_message(list).size();
   for (std::size_t index = 0; index < std::max(samples[0].size(), samples[1].size()); ++index) {
     for (const auto& sample : samples) {
@@ -80,6 +85,25 @@ RelayList ViewerDirectory::draw_relay_list() {
     }
   }
   return list;
+}
+
+// The top-level regions take turns, so a viewer that has reached a distant relay learns of its own
+// region even if that is small.
+std::vector<const RelayContact*> ViewerDirectory::draw_remote_relays() {
+  std::vector<const RelayContact*> sample;
+  std::vector<std::vector<std::size_t>*> groups;
+  for (auto& [top_region, indexes] : remote_indexes_by_top_region_) groups.push_back(&indexes);
+  random_.shuffle_range(groups);
+  const std::size_t sample_size = std::min(remote_relays_.size(), max_listed_relay_count);
+  for (std::size_t round = 0; sample.size() < sample_size; ++round) {
+    for (std::vector<std::size_t>* indexes : groups) {
+      if (round >= indexes->size()) continue;
+      // A step of a Fisher-Yates shuffle.
+      std::swap((*indexes)[round], (*indexes)[round + random_.draw_index(indexes->size() - round)]);
+      sample.push_back(&remote_relays_[(*indexes)[round]]);
+    }
+  }
+  return sample;
 }
 
 RelayList ViewerDirectory::make_relay_page(std::uint32_t first_index,
@@ -159,6 +183,13 @@ SourceHints ViewerDirectory::draw_source_hints(StageId stage_id) {
 
 std::optional<RelayContact> ViewerDirectory::draw_redirect(bool allows_other_region) {
   const std::size_t local_count = local_relays_.size();
+  // Most other regions are too far for the viewer, unless they share this one's top-level region.
+  const auto nearby = remote_indexes_by_top_region_.find(get_top_region(own_contact_.region));
+  if (nearby != remote_indexes_by_top_region_.end() &&
+      (allows_other_region ? random_.draw_bernoulli(nearby_redirect_probability)
+                           : local_count == 0)) {
+    return remote_relays_[nearby->second[random_.draw_index(nearby->second.size())]];
+  }
   const std::size_t count =
       local_count + (allows_other_region || local_count == 0 ? remote_relays_.size() : 0);
   if (count == 0) return std::nullopt;
@@ -178,6 +209,11 @@ void ViewerDirectory::apply_membership(const Membership& membership) {
     const RelayContact& contact = all_relays.other_relays.emplace_back(make_contact(node));
     if (node.name == own_contact_.name) continue;
     (node.region == own_contact_.region ? local_relays_ : remote_relays_).push_back(contact);
+  }
+  remote_indexes_by_top_region_.clear();
+  for (std::size_t index = 0; index < remote_relays_.size(); ++index) {
+    remote_indexes_by_top_region_[std::string(get_top_region(remote_relays_[index].region))]
+        .push_back(index);
   }
   relay_hash_ = hash_message(all_relays);
   assign_quotas();

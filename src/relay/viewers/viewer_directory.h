@@ -32,7 +32,8 @@ class ViewerDirectory {
   void set_source_candidates(const ShardSourceCandidates& candidates);
   // Prefers this relay's region.
   SourceHints draw_source_hints(StageId stage_id);
-  // Returns a relay of the same region, unless there is none or allows_other_region is true.
+  // Returns a relay of the same region, unless there is none or allows_other_region is true. It
+  // then prefers those of the same top-level region.
   std::optional<RelayContact> draw_redirect(bool allows_other_region);
   // The other relays of this region.
   std::size_t count_local_relays() const { return local_relays_.size(); }
@@ -52,6 +53,7 @@ class ViewerDirectory {
   void apply_membership(const Membership& membership);
   void record_changes(const Membership& previous, std::uint32_t previous_relay_hash);
   void assign_quotas();
+  std::vector<const RelayContact*> draw_remote_relays();
   std::vector<const RelayContact*> select_sample(std::uint64_t sample_id) const;
   std::vector<const RelayContact*> shuffle_relays(const std::vector<RelayContact>& relays);
 
@@ -61,6 +63,8 @@ class ViewerDirectory {
   std::shared_ptr<const Membership> membership_;
   std::vector<RelayContact> local_relays_;
   std::vector<RelayContact> remote_relays_;
+  // Into remote_relays_, in any order.
+  std::map<std::string, std::vector<std::size_t>, std::less<>> remote_indexes_by_top_region_;
   std::map<std::string, std::size_t> region_indexes_;  // Into quotas_.
   std::vector<RegionQuota> quotas_;                    // This relay's region is the first.
   std::vector<std::size_t> remote_region_indexes_;     // For each of remote_relays_.

@@ -34,6 +34,45 @@ TEST(ViewerDirectory, PagesFitAMessageAndListEveryOtherRelayOnce) {
   EXPECT_TRUE(stage_request.other_relays.empty() && !stage_request.page);
 }
 
+// Region "small" has 3 relays, "near/a" and "near/b" have 2 each, and "large" has 200.
+ViewerDirectory make_nested_directory() {
+  Membership membership;
+  for (int index = 0; index < 207; ++index) {
+    const std::string name = "relay-" + std::to_string(1000 + index);
+    const char* region = index < 2   ? "near/a"
+                         : index < 4 ? "near/b"
+                         : index < 7 ? "small"
+                                     : "large";
+    membership.nodes.push_back(
+        {.name = name, .role = Role::Relay, .region = region, .address = {name + ".example", 443}});
+  }
+  ViewerDirectory directory("relay-1000", Random(1));
+  directory.apply_configuration({.membership = std::make_shared<Membership>(membership)});
+  return directory;
+}
+
+TEST(ViewerDirectory, EachListHasEveryRelayOfASmallRegion) {
+  ViewerDirectory directory = make_nested_directory();
+  std::set<NodeName> names;
+  for (int index = 0; index < 200; ++index) {
+    const RelayList list = directory.draw_relay_list();
+    ASSERT_EQ(std::ranges::count(list.other_relays, "small", &RelayContact::region), 3);
+    for (const RelayContact& contact : list.other_relays) names.insert(contact.name);
+  }
+  EXPECT_GT(names.size(), 200U);
+}
+
+TEST(ViewerDirectory, MostRedirectsToAnotherRegionStayInTheTopLevelRegion) {
+  ViewerDirectory directory = make_nested_directory();
+  std::map<std::string, int> counts;
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_EQ(directory.draw_redirect(false)->region, "near/a");
+    ++counts[directory.draw_redirect(true)->region];
+  }
+  EXPECT_GT(counts["near/b"], 120);
+  EXPECT_GT(counts["large"], 20);
+}
+
 TEST(ViewerDirectory, RelaysHaveEqualVersionsExactlyIfTheirContentsAreEqual) {
   const auto make_configuration = [](std::initializer_list<const char*> names, StageState state) {
     Membership membership;
