@@ -174,7 +174,7 @@ NodeName ViewerClient::get_relay_name() const {
 void ViewerClient::handle_connected(TimePoint now, ConnectionId id, const PeerInfo&) {
   RelaySession* session = reconciler_.get_pool().find_session(id);
   if (!session) return;
-  reconciler_.get_pool().handle_connected(now, *session);
+  reconciler_.handle_connected(now, *session);
   update_sessions(now);
 }
 

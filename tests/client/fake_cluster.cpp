@@ -38,9 +38,9 @@ FakeCluster::FakeCluster(int near_relay_count, int far_relay_count, std::uint64_
   network_.set_time(now.time_since_epoch());
   // The access link's delay toward the viewer is that of downlink_.
   network_.get_delay = [this](const NodeRecord& source, const NodeRecord& destination) {
-    return source.name == viewer_host_.record.name
-               ? link.one_way_delay + get_relay(destination.name).extra_delay
-               : get_relay(source.name).extra_delay;
+    return source.name == viewer_host_.record.name ? link.one_way_delay + link.uplink_queue_delay +
+                                                         get_relay(destination.name).extra_delay
+                                                   : get_relay(source.name).extra_delay;
   };
   viewer_host_.ingress_link = &downlink_;
   downlink_.draw_jitter = [this] {
@@ -233,6 +233,7 @@ void FakeCluster::attempt_handshake(ConnectionId id) {
     session->is_established = true;
     const int flight_count = 2 * get_handshake_round_trip_count(session->kind);
     run_after(std::max(now, link.stall_end_time) - now +
+                  flight_count / 2 * link.uplink_queue_delay +
                   flight_count * (link.one_way_delay + session->relay->extra_delay),
               [this, id] { client->handle_connected(now, id, {}); });
   } else if (sessions_.contains(id)) {
@@ -321,6 +322,10 @@ void FakeCluster::handle_join(ConnectionId id, Session& session, const JoinReque
   if (response.result == JoinResult::Admitted) {
     response.resume_token = "token";
     response.pass = HandshakePass{.id = 1, .key = "key"};
+  }
+  if (response.result == JoinResult::TooFar) {
+    response.distance = {request.send_time, max_frame_age};
+    response.retry_delay = 1s;
   }
   if (!is_refusal(response.result))
     response.clock = ClockSample{request.send_time, get_cluster_time(), 0us, now};

@@ -32,6 +32,7 @@ struct FakeRelay {
 // A FIFO in each direction, which all relays share.
 struct FakeAccessLink {
   Duration one_way_delay = 17ms;
+  Duration uplink_queue_delay{};  // Adds to one_way_delay.
   Duration max_jitter{};
   double loss_probability = 0;
   TimePoint stall_end_time = TimePoint::min();  // Of the downlink.

@@ -16,33 +16,18 @@ constexpr int deferral_factor = 40;
 constexpr Duration max_deferred_stall_duration = 100ms;
 
 // While nothing answers, each step of a search doubles, since such handshakes cost the cluster
-// nothing. With a fifth of a region dead, the first step of a failover fails for one viewer in
-// 15,000.
+// nothing.
 constexpr int join_search_width = 2;
-constexpr int failover_search_width = 6;
-constexpr int max_search_width = 16;
 // From this step on, a search without an answer on the preferred transport also tries the other.
 constexpr int first_fallback_step = 2;
-constexpr int max_handshake_count = 2 * max_search_width;
-// With more pending, Chromium delays each new WebSocket by seconds.
-constexpr int max_websocket_handshake_count = 8;
 
 // One more relay is tried at this interval while the primary is overloaded or on the fallback
 // transport, and while any session is slow.
 constexpr Duration alternative_interval = 10s;
-// The retransmissions of two handshakes with dead relays take half of an uplink of 0.3 Mbit/s. With
-// a stream's feedback they would fill it, so on a congested link a missing standby waits this long.
-constexpr Duration congested_standby_interval = 3s;
 
-bool is_connecting(const RelaySession& session) {
-  return session.get_state() == SessionState::Connecting;
-}
-
-// The first answer on a new session may be queued behind the search's own handshakes. Further
-// handshakes would sustain that queue.
-bool is_responsive(TimePoint now, const RelaySession& session) {
-  return session.is_alive(session.has_status() ? now : now - max_round_trip_time);
-}
+// A relay that is near enough to help has answered by then.
+constexpr Duration region_attempt_interval = 250ms;
+constexpr Duration region_retry_interval = 10s;  // For one relay.
 
 bool has_failed(TimePoint now, const RelaySession& session) {
   return session.get_detector().get_liveness(now) == Liveness::Dead ||
@@ -54,7 +39,7 @@ bool has_failed(TimePoint now, const RelaySession& session) {
 // frames. If its parents are cut off, it has to search for an encoder first.
 bool awaits_first_frames(TimePoint now, const RelaySession& session) {
   constexpr Duration subscription_timeout = 1500ms;
-  return session.rank.health != SessionHealth::Lost && !is_connecting(session) &&
+  return session.rank.health != SessionHealth::Lost && !session.is_connecting() &&
          !has_source(session.get_status()) &&
          (!session.has_status() || now < session.get_state_time() + subscription_timeout);
 }
@@ -83,13 +68,12 @@ void ConnectionPlanner::handle_admission(TimePoint now, TimePoint join_start_tim
 KnownRelay* ConnectionPlanner::find_redirect_target(TimePoint now, const RelayContact& contact,
                                                     TransportKind kind) {
   KnownRelay* relay = pool_.directory.add_contact(contact);
-  return relay && pool_.directory.is_available(now, *relay) && !has_session(now, *relay, kind)
-             ? relay
-             : nullptr;
+  return relay && dialer_.is_eligible(now, *relay, {kind}) ? relay : nullptr;
 }
 
-void ConnectionPlanner::follow_redirect(TimePoint now, KnownRelay& relay, TransportKind kind) {
-  pool_.open_session(now, relay, kind);
+void ConnectionPlanner::follow_redirect(TimePoint now, const KnownRelay& target,
+                                        TransportKind kind) {
+  dialer_.open_sessions(now, {kind}, [&](const KnownRelay& relay) { return &relay == &target; });
   search_step_time_ = now;
   search_step_count_ = 1;
 }
@@ -97,14 +81,44 @@ void ConnectionPlanner::follow_redirect(TimePoint now, KnownRelay& relay, Transp
 bool ConnectionPlanner::contact_other_relays(TimePoint now, TransportKind kind,
                                              bool uses_directory) {
   const auto is_candidate = [](const RelaySession& session) { return !session.is_refused(); };
-  while (pool_.count_sessions(is_candidate) < join_search_width) {
-    KnownRelay* relay = pool_.directory.select_relay(now, kind, [&](const KnownRelay& known) {
-      return (uses_directory || known.is_initial) && !has_session(now, known, kind);
-    });
-    if (!relay) break;
-    pool_.open_session(now, *relay, kind);
-  }
+  const auto is_allowed = [&](const KnownRelay& relay) {
+    return uses_directory || relay.is_initial;
+  };
+  // Not always: one slow answer can make another region appear the nearest.
+  const bool prefers_home = random_.draw_bernoulli(0.5);
+  const auto is_near = [&](const KnownRelay& relay) {
+    return prefers_home && is_allowed(relay) && relay.region_index != 0 &&
+           pool_.directory.is_in_home_region(relay);
+  };
+  dialer_.open_sessions(now, {kind, join_search_width - pool_.count_sessions(is_candidate)},
+                        is_near, is_allowed);
   return pool_.count_sessions(is_candidate) > 0;
+}
+
+TimePoint ConnectionPlanner::search_unmeasured_regions(TimePoint now) {
+  const RelaySession* answering =
+      pool_.find_best_session([](const RelaySession& session) { return !session.is_connecting(); });
+  if (!answering) return no_timeout;
+  const TransportKind kind = answering->get_kind();
+  const auto is_needed = [&](const KnownRelay& relay) {
+    const auto makes_redundant = [&](const RelaySession& session) {
+      if (session.relay.is_same_relay(relay)) return true;
+      if (session.relay.region_index != relay.region_index) return false;
+      // Initial addresses have no region, and may be anywhere.
+      return session.is_connecting() ? now < session.get_open_time() + region_attempt_interval
+                                     : relay.region_index != 0;
+    };
+    return !pool_.directory.get_round_trip_time(relay) &&
+           pool_.count_sessions(makes_redundant) == 0;
+  };
+  dialer_.open_sessions(now,
+                        {.kind = kind,
+                         .count = max_search_width - dialer_.count_pending_handshakes(kind),
+                         .is_urgent = !pool_.get_primary() || ranker_.get_stall_start_time(),
+                         .retry_interval = region_retry_interval,
+                         .uses_budget = false},
+                        is_needed);
+  return dialer_.count_pending_handshakes(kind) > 0 ? now + region_attempt_interval : no_timeout;
 }
 
 void ConnectionPlanner::reset_search_steps() {
@@ -114,24 +128,28 @@ void ConnectionPlanner::reset_search_steps() {
 
 void ConnectionPlanner::end_search() {
   reset_search_steps();
-  pool_.close_sessions_if(is_connecting);
+  pool_.close_sessions_if(std::mem_fn(&RelaySession::is_connecting));
 }
 
 TimePoint ConnectionPlanner::update_connections(TimePoint now) {
   const RelaySession* primary = pool_.get_primary();
   const bool is_playing = primary && !ranker_.get_stall_start_time();
   const bool needs_source = ranker_.get_source_loss_time() && !ranker_.is_source_known();
+  dialer_.refill_budget(now, is_playing && !ranker_.get_source_loss_time());
   // With needs_source, the pending handshakes may be those of the SourceSearch.
-  if (is_playing && search_step_count_ > 0) needs_source ? reset_search_steps() : end_search();
+  if (is_playing && search_step_count_ > 0) {
+    if (!needs_source && primary->get_id() == stalled_primary_id_)
+      dialer_.record_needless_search(now);
+    needs_source ? reset_search_steps() : end_search();
+  }
   // A lack of CPU may be caused by the crowd for which the standbys wait.
   if (primary && first_standby_time_ > now && !primary->get_status().load.is_base_only() &&
       now - ranker_.get_stall_start_time().value_or(now) >= max_deferred_stall_duration) {
     first_standby_time_ = now;
   }
+  dialer_.close_dead_handshakes();
   pool_.close_sessions_if([&](const RelaySession& session) {
-    if (&session == primary) return false;
-    // Like Liveness::Dead, this ignores the time for which the access link was down.
-    if (is_connecting(session)) return is_handshake_expired(pool_.link.answered_send_time, session);
+    if (&session == primary || session.is_connecting()) return false;
     if (primary && has_failed(now, session)) return true;
     const bool is_surplus = is_playing && !needs_source ? is_surplus_standby(now, session)
                                                         : is_surplus_in_stall(now, session);
@@ -175,7 +193,7 @@ TimePoint ConnectionPlanner::run_search(TimePoint now) {
   const TransportKind kind = ranker_.get_preferred_transport(now);
   if (now < pool_.directory.get_backoff_end_time()) return pool_.directory.get_backoff_end_time();
   const bool has_responsive_session = pool_.count_sessions([&](const RelaySession& session) {
-    return session.get_kind() == kind && is_responsive(now, session);
+    return session.get_kind() == kind && session.is_responsive(now);
   }) > 0;
   const bool is_refused = pool_.directory.is_refused(now);
   const bool has_answer = has_responsive_session || is_refused;
@@ -184,13 +202,14 @@ TimePoint ConnectionPlanner::run_search(TimePoint now) {
       search_step_interval *
       std::max((pool_.get_handshake_round_trip_count(kind) + 2) / 3,
                has_responsive_session ? std::min(search_step_count_ / 2, max_search_width) : 0);
+  if (const TimePoint token_time = dialer_.get_token_time(now); now < token_time)
+    return std::max(token_time, search_step_time_ + interval);
   if (now >= search_step_time_ + interval || (pool_.get_sessions().empty() && !is_refused)) {
     int width = first_standby_time_ ? failover_search_width : join_search_width;
     for (int step = 0; !has_answer && step < search_step_count_ && width < max_search_width;
          ++step) {
       width = std::min(2 * width, max_search_width);
     }
-    if (pool_.link.is_congested()) width = 1;
     open_handshakes(now, kind, first_standby_time_ || search_step_count_ > 0 ? width : 1);
     const RelaySession* primary = pool_.get_primary();
     if (options_.has_websocket_fallback && options_.transport_kind == TransportKind::Datagram &&
@@ -200,7 +219,8 @@ TimePoint ConnectionPlanner::run_search(TimePoint now) {
           kind == TransportKind::Datagram ? TransportKind::WebSocket : TransportKind::Datagram;
       open_handshakes(now, other_kind, join_search_width);
     }
-    if (!has_answer) pool_.open_port_probes(now, search_step_interval);
+    if (!has_answer) dialer_.open_port_probes(now, search_step_interval);
+    stalled_primary_id_ = primary ? primary->get_id() : 0;
     ++search_step_count_;
     search_step_time_ = now;
   }
@@ -208,61 +228,12 @@ TimePoint ConnectionPlanner::run_search(TimePoint now) {
 }
 
 void ConnectionPlanner::open_handshakes(TimePoint now, TransportKind kind, int count) {
-  RelayDirectory& directory = pool_.directory;
-  const auto is_pending = [&](const RelaySession& session) {
-    return is_connecting(session) && session.get_kind() == kind && !session.is_port_probe;
-  };
-  const int max_count =
-      kind == TransportKind::WebSocket ? max_websocket_handshake_count : max_handshake_count;
-  // Restarting a handshake ends the backoff of its retransmissions, and many would fill the uplink.
-  const int pending_count = pool_.count_sessions(is_pending);
-  const auto is_expired = [&](const RelaySession& session) {
-    return is_connecting(session) && session.get_kind() == kind &&
-           is_handshake_expired(now, session);
-  };
-  // Only a new handshake opens the next port probe.
-  const bool has_expired_probe = pool_.count_sessions([&](const RelaySession& session) {
-    return session.is_port_probe && is_expired(session);
-  }) > 0;
-  if (has_expired_probe || pending_count < failover_search_width ||
-      pending_count + count > max_count) {
-    pool_.close_sessions_if(is_expired);
-  }
-  // Handshakes that began in an outage of the link must not hold every slot after it.
-  if (pool_.count_sessions(is_pending) >= max_count) {
-    pool_.close_session(**std::ranges::find_if(
-        pool_.get_sessions(), [&](const auto& session) { return is_pending(*session); }));
-  }
-  for (count = std::min(count, max_count - pool_.count_sessions(is_pending)); count > 0; --count) {
-    KnownRelay* relay = nullptr;
-    for (const bool requires_home : {search_step_count_ == 0, false}) {
-      relay = directory.select_relay(now, kind, [&](const KnownRelay& known) {
-        return (!requires_home || directory.is_in_home_region(known)) &&
-               !has_session(now, known, kind);
-      });
-      if (relay) break;
-    }
-    if (!relay) return;
-    pool_.open_session(now, *relay, kind);
-  }
-}
-
-// A relay whose session does not answer may have restarted, and would answer a new handshake.
-bool ConnectionPlanner::has_session(TimePoint now, const KnownRelay& relay,
-                                    TransportKind kind) const {
-  return pool_.count_sessions([&](const RelaySession& session) {
-    return session.get_kind() == kind && session.relay.is_same_relay(relay) &&
-           !session.is_port_probe && (is_connecting(session) || is_responsive(now, session));
-  }) > 0;
-}
-
-bool ConnectionPlanner::is_handshake_expired(TimePoint now, const RelaySession& session) const {
-  const Duration round_trip_time =
-      pool_.directory.get_round_trip_time(session.relay).value_or(max_round_trip_time);
-  // A busy relay adds a round trip for its cookie.
-  return now >= session.get_open_time() + round_trip_time +
-                    pool_.get_handshake_round_trip_count(session.get_kind()) *
-                        (round_trip_time + answer_timeout);
+  dialer_.open_sessions(
+      now, {kind, count},
+      [&](const KnownRelay& relay) {
+        return search_step_count_ == 0 && pool_.directory.is_in_home_region(relay);
+      },
+      [](const KnownRelay&) { return true; });
 }
 
 // Every session is probed during a stall, so a long search keeps only a few. Relays that have
@@ -335,8 +306,6 @@ int ConnectionPlanner::get_group_size(bool is_home) const {
 
 // A full group gets one more session if a region may be nearer than those of its members.
 void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
-  TimePoint& attempt_time = standby_attempt_times_[is_home ? 0 : 1];
-  if (pool_.link.was_congested() && now < attempt_time + congested_standby_interval) return;
   RelayDirectory& directory = pool_.directory;
   const TransportKind kind = pool_.get_primary()->get_kind();
   const auto estimate_round_trip = [&](const KnownRelay& relay) {
@@ -350,15 +319,12 @@ void ConnectionPlanner::fill_group(TimePoint now, bool is_home) {
     shortest = std::min(shortest, estimate_round_trip(session->relay));
   }
   if (missing_count < 0 || (missing_count == 0 && is_home)) return;
-  KnownRelay* relay = directory.select_relay(now, kind, [&](const KnownRelay& known) {
-    return known.region_index != 0 && directory.is_in_home_region(known) == is_home &&
-           (missing_count > 0 || estimate_round_trip(known) < shortest) &&
-           pool_.is_retry_due(now, known, kind, stall_step_interval) &&
-           !has_session(now, known, kind);
-  });
-  if (!relay) return;
-  pool_.open_session(now, *relay, kind);
-  attempt_time = now;
+  dialer_.open_sessions(
+      now, {.kind = kind, .is_urgent = false, .retry_interval = stall_step_interval},
+      [&](const KnownRelay& relay) {
+        return relay.region_index != 0 && directory.is_in_home_region(relay) == is_home &&
+               (missing_count > 0 || estimate_round_trip(relay) < shortest);
+      });
 }
 
 void ConnectionPlanner::try_alternative(TimePoint now, const RelaySession& primary) {

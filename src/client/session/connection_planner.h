@@ -4,7 +4,7 @@
 
 namespace voxcast {
 
-// Opens and closes a viewer's connections. It keeps two sessions in the home region and one in the
+// Decides which connections a viewer needs. It keeps two sessions in the home region and one in the
 // nearest other region, and searches among all relays while no session helps.
 class ConnectionPlanner {
  public:
@@ -16,10 +16,16 @@ class ConnectionPlanner {
   // Returns null if the relay is unusable, backed off or connected already.
   KnownRelay* find_redirect_target(TimePoint now, const RelayContact& contact, TransportKind kind);
   // Counts as a step of the search.
-  void follow_redirect(TimePoint now, KnownRelay& relay, TransportKind kind);
+  void follow_redirect(TimePoint now, const KnownRelay& target, TransportKind kind);
   // Call after a refusal that other relays may not share. Returns false if none is left to ask.
   // Without uses_directory, only the initial addresses count.
   bool contact_other_relays(TimePoint now, TransportKind kind, bool uses_directory);
+  // Opens a session with each region whose round trip is unknown, for a viewer whose relay is too
+  // far for timely frames. Returns when to call it again.
+  TimePoint search_unmeasured_regions(TimePoint now);
+  void handle_connected(TimePoint now, RelaySession& session) {
+    dialer_.handle_connected(now, session);
+  }
   void handle_hints(TimePoint now, const SourceHints& hints) {
     source_search_.handle_hints(now, hints);
   }
@@ -33,8 +39,6 @@ class ConnectionPlanner {
   bool needs_search() const;
   TimePoint run_search(TimePoint now);
   void open_handshakes(TimePoint now, TransportKind kind, int count);
-  bool has_session(TimePoint now, const KnownRelay& relay, TransportKind kind) const;
-  bool is_handshake_expired(TimePoint now, const RelaySession& session) const;
   bool is_surplus_in_stall(TimePoint now, const RelaySession& session) const;
   int get_max_stall_session_count(TimePoint now) const;
   bool is_surplus_standby(TimePoint now, const RelaySession& session) const;
@@ -46,14 +50,14 @@ class ConnectionPlanner {
   SessionPool& pool_;
   const SessionRanker& ranker_;
   const ViewerOptions& options_;
-  SourceSearch source_search_{pool_, ranker_};
+  Dialer dialer_{pool_, options_};
+  SourceSearch source_search_{pool_, dialer_, ranker_};
   Random random_;
   std::optional<TimePoint> first_standby_time_;  // Absent until the first admission.
-  // Of the last handshake for the home group, and for the other.
-  std::array<TimePoint, 2> standby_attempt_times_ = {TimePoint::min(), TimePoint::min()};
   int search_step_count_ = 0;
   TimePoint search_step_time_ = TimePoint::min();
-  TimePoint alternative_time_;  // Of the last attempt.
+  ConnectionId stalled_primary_id_ = 0;  // At that step.
+  TimePoint alternative_time_;           // Of the last attempt.
 };
 
 }  // namespace voxcast

@@ -25,6 +25,7 @@ void FailureDetector::record_answer(TimePoint now, std::optional<TimePoint> send
   request_time_.reset();
   if (send_time < answered_send_time_ || send_time > now) return;
   answered_send_time_ = *send_time;
+  answer_time_ = now;
   last_round_trip_time_ = std::min(now - *send_time, max_round_trip_time);
   round_trip_times_.add_sample(last_round_trip_time_);
 }

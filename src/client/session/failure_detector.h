@@ -31,6 +31,9 @@ struct AccessLinkState {
   bool was_congested() const { return last_queue_delay > max_queue_delay; }
 };
 
+// No relay at a longer round trip has frames that can be displayed.
+inline constexpr Duration max_round_trip_time = 500ms;
+
 // Judges one relay by its answers to pings and requests, and measures their round trip.
 class FailureDetector {
  public:
@@ -41,6 +44,10 @@ class FailureDetector {
   void record_request(TimePoint now) { request_time_ = request_time_.value_or(now); }
   // A refusal has no send_time.
   void record_answer(TimePoint now, std::optional<TimePoint> send_time);
+  // For the round trip of a refusal, which is no answer with a status.
+  void set_last_round_trip_time(Duration round_trip_time) {
+    last_round_trip_time_ = std::min(round_trip_time, max_round_trip_time);
+  }
   void record_media(TimePoint now) { receive_time_ = now; }
   // A base-only relay answers few pings, and sends in bursts.
   void set_base_only(bool is_base_only) { is_base_only_ = is_base_only; }
@@ -52,6 +59,7 @@ class FailureDetector {
 
   TimePoint get_receive_time() const { return receive_time_; }
   TimePoint get_answered_send_time() const { return answered_send_time_; }
+  TimePoint get_answer_time() const { return answer_time_; }  // Of that request.
   Duration get_last_round_trip_time() const { return last_round_trip_time_; }
   // Of the last few seconds.
   Duration get_min_round_trip_time() const;
@@ -61,13 +69,12 @@ class FailureDetector {
   TimePoint receive_time_ = TimePoint::min();
   std::optional<TimePoint> request_time_;  // Of the first request since the last answer.
   TimePoint answered_send_time_ = TimePoint::min();
+  TimePoint answer_time_ = TimePoint::min();
   Duration last_round_trip_time_{};
   SampleWindow<Duration, 16> round_trip_times_;
   bool is_base_only_ = false;
 };
 
-// No relay at a longer round trip has frames that can be displayed.
-inline constexpr Duration max_round_trip_time = 500ms;
 // Assumed for a region or a session without a sample.
 inline constexpr Duration unmeasured_round_trip_time = 150ms;
 // Beyond the round trip, for a ping, a request or a flight of a handshake. It covers several

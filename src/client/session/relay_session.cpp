@@ -96,6 +96,7 @@ bool RelaySession::handle_response(TimePoint now, const JoinResponse& response) 
 
 bool RelaySession::correct_round_trip_time(TimePoint now, const DistanceRefusal& refusal) {
   const Duration round_trip_time = std::max(now - refusal.request_send_time, 0us);
+  detector_.set_last_round_trip_time(round_trip_time);
   if (round_trip_time >= shortest_round_trip_time_) return false;
   shortest_round_trip_time_ = round_trip_time;
   return refusal.provable_frame_age <= get_max_ready_age(round_trip_time);

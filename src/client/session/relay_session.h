@@ -68,6 +68,7 @@ class RelaySession {
   SessionState get_state() const { return state_; }
   // When the state was requested or, once is_confirmed(), confirmed.
   TimePoint get_state_time() const { return state_time_; }
+  bool is_connecting() const { return state_ == SessionState::Connecting; }
   bool is_confirmed() const { return state_ >= SessionState::Standby && !is_request_pending_; }
   bool is_request_pending() const { return is_request_pending_; }
   // True from a refusal until the next request.
@@ -77,6 +78,10 @@ class RelaySession {
   const FailureDetector& get_detector() const { return detector_; }
   bool is_alive(TimePoint now) const {
     return state_ != SessionState::Connecting && detector_.get_liveness(now) == Liveness::Alive;
+  }
+  // Like is_alive(), but the first answer may take longer: it may be queued behind handshakes.
+  bool is_responsive(TimePoint now) const {
+    return is_alive(has_status() ? now : now - max_round_trip_time);
   }
   bool has_status() const { return detector_.get_answered_send_time() != TimePoint::min(); }
   const SessionStatus& get_status() const { return status_; }

@@ -14,15 +14,9 @@ class SessionPool {
  public:
   SessionPool(Transport& transport, const ViewerOptions& options);
 
-  void open_session(TimePoint now, KnownRelay& relay, TransportKind kind);
-  // Also tries the other port of each relay whose WebSocket handshake is overdue by timeout.
-  void open_port_probes(TimePoint now, Duration timeout);
-  // Closes the handshake with the same relay's other port.
-  void handle_connected(TimePoint now, RelaySession& session);
-  // True if the last attempt is interval old. A browser delays every new WebSocket after failed
-  // ones, so there each failure doubles the interval.
-  bool is_retry_due(TimePoint now, const KnownRelay& relay, TransportKind kind,
-                    Duration interval) const;
+  // Only the Dialer calls this.
+  RelaySession& add_session(TimePoint now, KnownRelay relay, TransportKind kind,
+                            bool uses_web_port);
   void send_message(const RelaySession& session, const auto& message) {
     send_control_message(transport_, session.get_id(), message);
   }
@@ -64,14 +58,8 @@ class SessionPool {
   AccessLinkState link;  // Set by SessionRanker.
 
  private:
-  RelaySession& add_session(TimePoint now, KnownRelay relay, TransportKind kind,
-                            bool uses_web_port);
-  int count_port_probes() const;
-
   std::vector<std::unique_ptr<RelaySession>> sessions_;  // Oldest first.
   Transport& transport_;
-  bool is_browser_;
-  std::optional<bool> has_reached_web_port_;  // By the last WebSocket to a relay with two ports.
 };
 
 }  // namespace voxcast

@@ -124,7 +124,7 @@ void SessionRanker::update_link_state(TimePoint now) {
     const Duration delay =
         std::min(round_trip_time - get_path_round_trip_time(*session), max_delay);
     link.last_queue_delay = delay;
-    if (now < link.answered_send_time + round_trip_time + delay) link.queue_delay = delay;
+    if (now < detector.get_answer_time() + delay) link.queue_delay = delay;
   }
 }
 

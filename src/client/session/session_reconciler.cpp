@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "client/session/region_search.h"
-
 namespace voxcast {
 namespace {
 
@@ -49,10 +47,8 @@ void SessionReconciler::reconcile_sessions(TimePoint now) {
   if (RelaySession* session = select_new_trial(now)) request_state(now, *session, Trial);
   update_claims(now);
   next_update_time_ = planner_.update_connections(now);
-  if (ranker_.needs_nearer_relay()) {
-    next_update_time_ = std::min(next_update_time_,
-                                 search_unmeasured_regions(now, pool_, get_primary()->get_kind()));
-  }
+  if (get_primary() ? ranker_.needs_nearer_relay() : is_refused_as_too_far_)
+    next_update_time_ = std::min(next_update_time_, planner_.search_unmeasured_regions(now));
   if (!get_primary() && !(pool_.get_sessions().empty() && pool_.directory.is_refused(now)))
     admission_.start_attempt(now);
   if (now < admission_.get_confirmation_deadline())
@@ -233,6 +229,10 @@ void SessionReconciler::handle_response(TimePoint now, RelaySession& session,
   if (!session.handle_response(now, response) || response.result == JoinResult::Standby) return;
   if (response.distance && session.correct_round_trip_time(now, *response.distance))
     return request_state(now, session, session.get_state());
+  is_refused_as_too_far_ = response.result == JoinResult::TooFar;
+  if (response.distance)
+    pool_.directory.add_round_trip_time(session.relay,
+                                        session.get_detector().get_min_round_trip_time());
   const bool was_refused = statistics_.first_response_time.has_value();
   if (!was_refused) statistics_.first_response_time = now;
   if (is_final_refusal(response.result)) return admission_.stop_attempts(response.result);
@@ -295,8 +295,7 @@ void SessionReconciler::confirm_refusal(TimePoint now, RelaySession& session,
   // A ticket that no relay has accepted must not cost the whole cluster handshakes.
   const bool was_authenticated =
       !is_permanent_refusal(response.result) || !admission_.get_resume_token().empty();
-  if (response.result == JoinResult::TooFar)
-    search_unmeasured_regions(now, pool_, session.get_kind());
+  if (response.result == JoinResult::TooFar) planner_.search_unmeasured_regions(now);
   const bool has_other_relay =
       planner_.contact_other_relays(now, session.get_kind(), was_authenticated);
   if (admission_.handle_unconfirmed_refusal(now, response, has_other_relay) ==

@@ -28,6 +28,9 @@ class SessionReconciler {
   void handle_closed(TimePoint now, RelaySession& session, const Error& reason);
   void handle_refused_handshake(TimePoint now, RelaySession& session, Duration retry_delay);
 
+  void handle_connected(TimePoint now, RelaySession& session) {
+    planner_.handle_connected(now, session);
+  }
   void handle_hints(TimePoint now, const SourceHints& hints) { planner_.handle_hints(now, hints); }
 
   SessionPool& get_pool() { return pool_; }
@@ -59,6 +62,7 @@ class SessionReconciler {
   const ViewerClock& clock_;
   const PlayoutBuffer& playout_;
   ViewerStatistics& statistics_;
+  bool is_refused_as_too_far_ = false;  // By the last answer to a request for media.
   bool is_closed_ = false;
 };
 

@@ -1,5 +1,6 @@
 #include "client/session/source_search.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "client/session/admission_tracker.h"
@@ -23,12 +24,6 @@ constexpr Duration idle_hint_interval = 500ms;
 // A relay that has failed is named in every answer.
 constexpr Duration hinted_retry_interval = 2s;
 
-int count_pending_handshakes(const SessionPool& pool) {
-  return pool.count_sessions([](const RelaySession& session) {
-    return session.get_state() == SessionState::Connecting && !session.is_port_probe;
-  });
-}
-
 }  // namespace
 
 TimePoint SourceSearch::open_due_sessions(TimePoint now, TimePoint other_step_time) {
@@ -51,15 +46,21 @@ TimePoint SourceSearch::open_due_sessions(TimePoint now, TimePoint other_step_ti
   // Such a queue drains between the flights of the handshakes, and returns with the next.
   has_queued_ |= pool_.link.last_queue_delay > pool_.link.jitter_margin || !primary.is_alive(now);
   const TimePoint due_time = std::max({start_time_ + start_delay, other_step_time + queued_interval,
+                                       dialer_.get_token_time(now),
                                        step_time_ + (has_queued_ ? queued_interval : interval)});
   if (now < due_time) return due_time;
 
-  const int width = get_step_width();
-  attempt_count_ += width;
-  const TransportKind kind = primary.get_kind();
-  for (int count = width; count > 0; --count) {
-    if (KnownRelay* relay = select_relay(now, kind)) pool_.open_session(now, *relay, kind);
-  }
+  const DialRequest request{primary.get_kind(), get_step_width()};
+  const auto is_untried = [&](const KnownRelay& relay) {
+    return relay.attempt_times[static_cast<std::size_t>(request.kind)] < start_time_ &&
+           !has_session(relay);
+  };
+  const auto is_in_new_region = [&](const KnownRelay& relay) {
+    return is_untried(relay) && pool_.count_sessions([&](const RelaySession& session) {
+      return session.relay.region_index == relay.region_index;
+    }) == 0;
+  };
+  attempt_count_ += dialer_.open_sessions(now, request, is_in_new_region, is_untried);
   step_time_ = now;
   return now + interval;
 }
@@ -70,18 +71,14 @@ TimePoint SourceSearch::retry_failed_relays(TimePoint now) {
   next_retry_time_ = std::max(next_retry_time_, *loss_time + retry_start_delay);
   if (now < next_retry_time_) return next_retry_time_;
 
-  const RelaySession& primary = *pool_.get_primary();
-  const TransportKind kind = primary.get_kind();
-  for (int count = get_step_width() - count_pending_handshakes(pool_); count > 0; --count) {
-    KnownRelay* relay = pool_.directory.select_relay(now, kind, [&](const KnownRelay& known) {
-      return known.needs_retry && pool_.is_retry_due(now, known, kind, min_retry_interval) &&
-             pool_.count_sessions([&](const RelaySession& session) {
-               return session.relay.is_same_relay(known) && !session.is_port_probe;
-             }) == 0;
-    });
-    if (!relay) break;
-    pool_.open_session(now, *relay, kind);
-  }
+  const TransportKind kind = pool_.get_primary()->get_kind();
+  dialer_.open_sessions(
+      now,
+      {.kind = kind,
+       .count = get_step_width() - dialer_.count_pending_handshakes(kind),
+       .retry_interval = min_retry_interval,
+       .uses_budget = false},
+      [&](const KnownRelay& relay) { return relay.needs_retry && !has_session(relay); });
   next_retry_time_ = now + search_step_interval;
   return next_retry_time_;
 }
@@ -107,41 +104,29 @@ void SourceSearch::handle_hints(TimePoint now, const SourceHints& hints) {
   const TransportKind kind = primary->get_kind();
   // The random search continues, since the hints may all name relays that have failed.
   int free_count =
-      std::min(get_step_width(), 2 * get_step_width() - count_pending_handshakes(pool_));
+      std::min(get_step_width(), 2 * get_step_width() - dialer_.count_pending_handshakes(kind));
   for (const RelayContact& contact : hints.relays) {
     if (free_count <= 0) return;
-    KnownRelay* relay = pool_.directory.add_contact(contact);
-    if (!relay || !pool_.directory.is_available(now, *relay) ||
-        !pool_.is_retry_due(now, *relay, kind, hinted_retry_interval) ||
-        pool_.count_sessions(
-            [&](const RelaySession& session) { return session.relay.is_same_relay(*relay); }) > 0) {
+    const KnownRelay* hinted = pool_.directory.add_contact(contact);
+    if (!hinted || has_session(*hinted) ||
+        dialer_.open_sessions(now, {.kind = kind, .retry_interval = hinted_retry_interval},
+                              [&](const KnownRelay& relay) { return &relay == hinted; }) == 0) {
       continue;
     }
-    pool_.open_session(now, *relay, kind);
     next_hint_time_ = std::max(next_hint_time_, now + search_step_interval);
     --free_count;
   }
 }
 
 int SourceSearch::get_step_width() const {
-  if (pool_.link.is_congested()) return 1;
   return pool_.get_primary()->get_status().is_media_allowed ? on_air_step_width
                                                             : off_air_step_width;
 }
 
-KnownRelay* SourceSearch::select_relay(TimePoint now, TransportKind kind) {
-  for (const bool requires_new_region : {true, false}) {
-    KnownRelay* relay = pool_.directory.select_relay(now, kind, [&](const KnownRelay& known) {
-      const auto is_equivalent = [&](const RelaySession& session) {
-        return session.relay.is_same_relay(known) ||
-               (requires_new_region && session.relay.region_index == known.region_index);
-      };
-      return known.attempt_times[static_cast<std::size_t>(kind)] < start_time_ &&
-             pool_.count_sessions(is_equivalent) == 0;
-    });
-    if (relay) return relay;
-  }
-  return nullptr;
+bool SourceSearch::has_session(const KnownRelay& relay) const {
+  return pool_.count_sessions([&](const RelaySession& session) {
+    return session.relay.is_same_relay(relay) && !session.is_port_probe;
+  }) > 0;
 }
 
 }  // namespace voxcast

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/session/dialer.h"
 #include "client/session/session_ranker.h"
 #include "protocol/source_hints.h"
 
@@ -13,7 +14,8 @@ class SourceSearch {
   // has stopped, so the count must not grow with the cluster.
   static constexpr int max_attempt_count = 24;
 
-  SourceSearch(SessionPool& pool, const SessionRanker& ranker) : pool_(pool), ranker_(ranker) {}
+  SourceSearch(SessionPool& pool, Dialer& dialer, const SessionRanker& ranker)
+      : pool_(pool), dialer_(dialer), ranker_(ranker) {}
 
   // Requires current ranks and a primary. other_step_time is that of the last step of the search
   // for a live relay, which counts as one of this search. Returns when to call again.
@@ -28,10 +30,10 @@ class SourceSearch {
 
  private:
   int get_step_width() const;
-  // Prefers a region without a session. Returns null if every relay has been asked.
-  KnownRelay* select_relay(TimePoint now, TransportKind kind);
+  bool has_session(const KnownRelay& relay) const;
 
   SessionPool& pool_;
+  Dialer& dialer_;
   const SessionRanker& ranker_;
   TimePoint start_time_ = TimePoint::min();
   TimePoint step_time_ = TimePoint::min();  // Of the last step.
