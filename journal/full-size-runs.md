@@ -134,3 +134,51 @@ The source is no longer the limit of the arena: it moved its detail to faster en
 - **The world lost its detail on all hosts at once,** quiet ones too, from the cut at 18 s until 42 s. Before and after that, quiet hosts near the stage had 89 to 100%. The stage had just moved to tiles, whose blocks viewers never share,
   and five encoders ran its base layer. Those are suspects; I did not trace it.
 - **Some viewers are evicted, or freeze for up to 26 s.** Those that displayed almost nothing were concentrated on the most crowded hosts: 37 of the arena's 82 on the one with 62% steal. Neither is traced.
+
+## Question 5, traced
+
+All three suspects of the world's lost detail were wrong, or minor. The statuses and logs of those runs showed:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A relay with several threads divided its egress among viewers and standbys | 126 of the 142 relays that shed had a load of exactly 1.0, at 10 to 45% of `egress_mbps` | Standbys get no share |
+| Relays of nested regions fell back straight to the encoders | 47 did, so the one tile encoder sent 3 Gbit/s into a tunnel of 1 | They try the enclosing regions first, and a tile encoder serves at most 8 of them |
+
+With only those changes (aef3fdaf), 20,000 viewers of `world.toml` on 53 hosts went from 54% to **86%** good seconds, and 91% in the valid parts. The mean steal was 7%, against 11%, so that is not all their gain.
+Quiet hosts of the home region had 99%. P3 still failed (2,272 ms), 3 viewers were evicted, and one was never admitted. **11,400 of the 13,200 seconds without a frame were on one host,** 140 ms away, with only 6% steal.
+After the power loss each of its viewers kept 16 to 26 handshakes open, its tunnel dropped 21,606 packets, and its relays' feed stayed late for the rest of the show. [The dialer](dialer.md) has the fix.
+
+## Question 6
+
+A half-size run came first, at a6c2e31f: 75,000 viewers, 200 relays and the first 32 s, in 13 minutes on 8 cores. It met every required criterion, with 97.4% good seconds, 24.5 fps and a recovery of 1,951 ms.
+
+## Question 7: commit ec29ecc7
+
+Two machines of 2 cores carried 450 Mbit/s of 1,200-byte datagrams without loss, and two of 4 and 8 cores about 700. Beyond 256 machines, the network delays first packets by up to seconds. That allows 120 relays and 125 load generators
+of 4 cores, with 60 viewers each. The show is `concert.toml`, since the rigs and both encoders have to share one machine. A trial with 320 viewers had 97.4%. One run, and **it is invalid:** the hosts delayed 22 of the load generators.
+
+| 7,200 viewers | All | The 5,954 of the valid parts |
+|---|---|---|
+| Good seconds | 98.3% | 99.5% |
+| Recovery, ms; lowest frame rate | **2,207; 3** | 387; 24 |
+| P1, P2, P4, admission, evictions | Hold | Hold |
+| Broadband: geometry error, mm; luma, dB | 2.9; 36.1 | |
+
+The load generators received 346 GB, all through the network. The relays' hosts had 5% median steal and at most 53%; the load generators' 6% and 57%. Every second without a frame was in an invalid part.
+
+| Phase in ms | Mean | p99 | Limit |
+|---|---|---|---|
+| Sensors, and the rigs' links | 46 | 47 | 45 |
+| Fusion and encoding | 13 | 38 | 3 |
+| Backbone | 33 | 76 | 16 |
+| Relay | 2 | 12 | 1 |
+| Access link | 36 | 117 | 18 |
+| Playout margin | 43 | 151 | 0 |
+| Decoding and refresh | 21 | 39 | 13 |
+| First displayed | 194 | 305 | 96 |
+
+The limits are the scenario's mean delays, and the work divided by all cores. Half, 90% and all of the relays had the median frame after 42, 61 and 82 ms, and the slowest 1% after 61, 85 and 218. The last relay waited for a CPU in 49% of the frames,
+and was the deepest in 38%. The relays' machines computed for 6% of the time, spent 17% in the kernel and the tunnel, lost 9% to steal, and were idle for 69%.
+
+**Separate machines answered the question that question 5 left.** Relay threads ran on 27 cores and waited for 2.6. Beside the load generators they had waited as long as they ran, so that wait came from the layout.
+The MTU itself changed nothing that I could see: no datagram exceeds 1,172 bytes.
