@@ -94,8 +94,11 @@ class FrameStore {
     return (!content.frame_index || frames_.contains(*content.frame_index)) &&
            (content.audio_count == 0 || audio_.contains(content.first_audio_index));
   }
+  SharedBlockContent share_content(const BlockContent& content) const {
+    return block_cache_.share_content(content);
+  }
   // Requires has_content(content). The result is valid until the next call or addition.
-  OutgoingBlock& get_block(const BlockContent& content) const {
+  OutgoingBlock& get_block(const SharedBlockContent& content) const {
     return block_cache_.get_block(*this, content);
   }
   // Returns the offer of that frame, or of a later one that has been requested. It is null unless

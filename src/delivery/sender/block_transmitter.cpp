@@ -43,7 +43,8 @@ BlockTransmitter::BlockTransmitter(Transport& transport, ConnectionId connection
       channel_(channel) {}
 
 void BlockTransmitter::add_block(const BlockContent& content, const BlockSchedule& schedule) {
-  BlockEntry& entry = blocks_.push_back({.schedule = schedule, .content = content});
+  BlockEntry& entry =
+      blocks_.push_back({.schedule = schedule, .content = store_->share_content(content)});
   const FragmentRange fragments{blocks_.get_end_index() - 1, 0,
                                 get_block(entry).get_fragment_count()};
   entry.repair_allowance = fragments.count + extra_repair_allowance;
@@ -108,11 +109,11 @@ void BlockTransmitter::add_parity(TimePoint now, RingBuffer<FragmentRange>& queu
           : std::max(
                 parity_policy_.choose_row_count(data.count, lifetime, get_link()),
                 allows_spare_parity ? spare_parity_.choose_row_count(data.count, get_link()) : 0);
-  const bool is_deferred = options.defers_base_parity && entry.content.is_urgent() &&
-                           entry.content.frame_index && !entry.content.is_last;
+  const bool is_deferred = options.defers_base_parity && entry.content->is_urgent() &&
+                           entry.content->frame_index && !entry.content->is_last;
   entry.parity.emplace(data.count, is_deferred ? std::min(row_count, data.count) : row_count);
   if (row_count == 0) return;
-  if (entry.content.is_private()) get_block(entry).expect_parity(entry.parity->get_packet_count());
+  if (entry.content->is_private()) get_block(entry).expect_parity(entry.parity->get_packet_count());
   if (is_deferred) {
     deferred_parity_ = {data.block_index, data.count, entry.parity->get_packet_count()};
   } else {
@@ -217,7 +218,7 @@ void BlockTransmitter::prefetch_queues() const {
 }
 
 OutgoingBlock& BlockTransmitter::get_block(const BlockEntry& entry) const {
-  if (!entry.content.is_private()) return store_->get_block(entry.content);
+  if (!entry.content->is_private()) return store_->get_block(entry.content);
   if (!entry.private_block) {
     if (spare_blocks.empty()) spare_blocks.push_back(std::make_unique<OutgoingBlock>());
     entry.private_block = std::move(spare_blocks.back());
@@ -230,14 +231,14 @@ OutgoingBlock& BlockTransmitter::get_block(const BlockEntry& entry) const {
 bool BlockTransmitter::is_block_live(TimePoint now, std::uint64_t block_index) const {
   if (!blocks_.contains(block_index)) return false;
   const BlockEntry& entry = blocks_[block_index];
-  return now <= entry.schedule.expiry_time && store_->has_content(entry.content);
+  return now <= entry.schedule.expiry_time && store_->has_content(*entry.content);
 }
 
 // Returns the lowest layer that needs the fragments; nothing for audio, parity or an
 // evicted frame.
 std::optional<AbandonedLayer> BlockTransmitter::find_layer(const FragmentRange& fragments) const {
   if (!blocks_.contains(fragments.block_index)) return std::nullopt;
-  const BlockContent& content = blocks_[fragments.block_index].content;
+  const BlockContent& content = *blocks_[fragments.block_index].content;
   if (!content.frame_index || !store_->has_content(content)) return std::nullopt;
   const OutgoingBlock& block = get_block(blocks_[fragments.block_index]);
   if (fragments.first_index >= block.get_fragment_count()) return std::nullopt;
@@ -264,7 +265,7 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
     std::ranges::copy(serialize_media_header(packet), message.begin());
     const bool precedes_parity =
         packet.fragment_index + 1 == packet.fragment_count && offset + 1 < fragments.count &&
-        packet.fragment_count >= min_padded_fragment_count && block.get_content().is_private();
+        packet.fragment_count >= min_padded_fragment_count && block.get_content()->is_private();
     const ByteSpan padding = pacing.pads_blocks || precedes_parity
                                  ? ByteSpan(zeros).subspan(message.size())
                                  : ByteSpan();
@@ -299,7 +300,7 @@ std::uint32_t BlockTransmitter::send_burst(TimePoint now, const FragmentRange& f
 // The fragments of block below fragment_end have been sent.
 void BlockTransmitter::record_send_ages(TimePoint now, const OutgoingBlock& block,
                                         std::uint32_t fragment_end) {
-  const BlockContent& content = block.get_content();
+  const BlockContent& content = *block.get_content();
   if (!content.frame_index) return;
   const StoredFrame& frame = store_->get_frames()[*content.frame_index];
   if (!is_frame_timed(frame.frame_id.capture_time)) return;
@@ -341,7 +342,7 @@ const BlockTransmitter::Burst* BlockTransmitter::find_sparse_base(TimePoint now)
       break;
     }
     const BlockEntry& entry = blocks_[burst.fragments.block_index];
-    if (!entry.content.is_urgent()) continue;
+    if (!entry.content->is_urgent()) continue;
     const bool is_repeatable = &burst != &bursts_.back() && now < entry.schedule.repair_deadline &&
                                get_block(entry).get_fragment_count() == 1;
     return is_repeatable ? &burst : nullptr;

@@ -84,7 +84,7 @@ class BlockTransmitter {
     // Only while its fragments are queued. A repair builds it again.
     mutable std::unique_ptr<OutgoingBlock> private_block;
     std::optional<ParityCoverage> parity;  // Chosen when the block starts to leave.
-    BlockContent content;
+    SharedBlockContent content;
   };
   struct FragmentRange {
     std::uint64_t block_index = 0;

@@ -24,8 +24,9 @@ TileBlock::TileBlock(const BlockHeader& header) {
   for (const FrameUnit& unit : header.units) payloads.push_back(unit.payload);
 }
 
-void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& content) {
-  content_ = content;
+void OutgoingBlock::assign_content(const FrameStore& store, SharedBlockContent shared_content) {
+  content_ = std::move(shared_content);
+  const BlockContent& content = *content_;
   if (content.tile_block) {
     parts_.assign(
         1, {.bytes = content.tile_block->serialized_header, .layer_index = content.layer_begin});
@@ -43,7 +44,7 @@ void OutgoingBlock::assign_content(const FrameStore& store, const BlockContent& 
 }
 
 void OutgoingBlock::add_frame_parts(const FrameStore& store) {
-  const BlockContent& content = content_;
+  const BlockContent& content = *content_;
   thread_local BlockHeader header;
   header.clear();
   header.is_last = content.is_last;
@@ -68,14 +69,14 @@ int OutgoingBlock::get_layer_index(std::uint32_t fragment_index) const {
 }
 
 void OutgoingBlock::expect_parity(std::uint32_t packet_count) {
-  if (!content_.is_private() || packet_count == 0) return;
+  if (!content_->is_private() || packet_count == 0) return;
   parity_sums_.assign(packet_count, {});
   summed_fragment_count_ = 0;
 }
 
 MutableByteSpan OutgoingBlock::get_message(std::uint32_t fragment_index) {
-  return content_.is_private() ? get_private_message(fragment_index)
-                               : get_shared_message(fragment_index);
+  return content_->is_private() ? get_private_message(fragment_index)
+                                : get_shared_message(fragment_index);
 }
 
 // A parity fragment is as long as the first fragment of its group.
@@ -132,7 +133,7 @@ void OutgoingBlock::compute_parity_fragment(std::size_t fragment_index, std::uin
   for (std::size_t index = position.group_index; index < fragment_count_; index += group_count) {
     add_parity_column(
         index / group_count,
-        content_.is_private() ? copy_fragment(index, copy.data()) : get_shared_fragment(index),
+        content_->is_private() ? copy_fragment(index, copy.data()) : get_shared_fragment(index),
         position.row_index, {&sum, 1});
   }
   std::copy_n(sum.begin(), get_fragment_size(fragment_index), output);
@@ -189,11 +190,11 @@ void OutgoingBlock::add_layer(const EncodedLayer& layer, BlockHeader& header) {
   header.frame_id = layer.frame_id;
   header.tile_id = layer.tile_id;
   header.reference_time = layer.reference_time;
-  if (content_.has_capture_bound && layer.layer_index == 0)
+  if (content_->has_capture_bound && layer.layer_index == 0)
     header.capture_bound = layer.capture_bound;
   header.layer_count = layer.layer_count;
   header.full_layer_count = layer.full_layer_count;
-  if (content_.has_bounds && layer.layer_index == 1) header.slice_table = layer.slice_table;
+  if (content_->has_bounds && layer.layer_index == 1) header.slice_table = layer.slice_table;
   header.layers.push_back({layer.voxel_size});
   const auto add_unit = [&](int slice_index, Form form, const DecodedSlices& slices) {
     if ((slices[layer.layer_index] >> slice_index & 1) == 0) return;
@@ -202,14 +203,14 @@ void OutgoingBlock::add_layer(const EncodedLayer& layer, BlockHeader& header) {
     ++header.layers.back().unit_count;
   };
   const int layer_index = layer.layer_index;
-  const SliceMask slices = content_.key_slices[layer_index] | content_.delta_slices[layer_index] |
-                           content_.fast_slices[layer_index];
+  const SliceMask slices = content_->key_slices[layer_index] | content_->delta_slices[layer_index] |
+                           content_->fast_slices[layer_index];
   for (SliceMask mask = slices; mask != 0; mask &= mask - 1) {
-    add_unit(std::countr_zero(mask), Form::Key, content_.key_slices);
-    add_unit(std::countr_zero(mask), Form::Delta, content_.delta_slices);
-    add_unit(std::countr_zero(mask), Form::Fast, content_.fast_slices);
+    add_unit(std::countr_zero(mask), Form::Key, content_->key_slices);
+    add_unit(std::countr_zero(mask), Form::Delta, content_->delta_slices);
+    add_unit(std::countr_zero(mask), Form::Fast, content_->fast_slices);
   }
-  if (!content_.has_bounds) return;
+  if (!content_->has_bounds) return;
   for (const EncodedSlice& slice : layer.slices) header.bounds.push_back(slice.bounds);
 }
 
@@ -222,11 +223,23 @@ OutgoingBlock::PartIterator OutgoingBlock::find_part(std::size_t offset) const {
   return std::ranges::upper_bound(parts_, offset, {}, &Part::end_offset);
 }
 
-OutgoingBlock& BlockCache::get_block(const FrameStore& store, const BlockContent& content) {
-  auto block = std::ranges::find(blocks_, content, &OutgoingBlock::get_content);
+BlockCache::BlockList::const_iterator BlockCache::find_block(const BlockContent& content) const {
+  return std::ranges::find_if(blocks_, [&](const std::unique_ptr<OutgoingBlock>& block) {
+    return block->get_content().get() == &content || *block->get_content() == content;
+  });
+}
+
+SharedBlockContent BlockCache::share_content(const BlockContent& content) const {
+  const auto block = content.is_private() ? blocks_.end() : find_block(content);
+  return block != blocks_.end() ? (*block)->get_content()
+                                : std::make_shared<const BlockContent>(content);
+}
+
+OutgoingBlock& BlockCache::get_block(const FrameStore& store, const SharedBlockContent& content) {
+  auto block = blocks_.begin() + (find_block(*content) - blocks_.cbegin());
   if (block == blocks_.end()) {
     const bool is_tile =
-        content.frame_index && store.get_frames()[*content.frame_index].tile_id != 0;
+        content->frame_index && store.get_frames()[*content->frame_index].tile_id != 0;
     if (blocks_.size() < (is_tile ? max_cached_tile_block_count : max_cached_block_count))
       blocks_.push_back(std::make_unique<OutgoingBlock>());
     block = blocks_.end() - 1;

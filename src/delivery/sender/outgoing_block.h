@@ -52,6 +52,9 @@ struct BlockContent {
   bool operator==(const BlockContent&) const = default;
 };
 
+// A BlockContent spans nine cache lines, so the senders of a block share one copy.
+using SharedBlockContent = std::shared_ptr<const BlockContent>;
+
 // The media messages of one block. Each fragment is copied from the FrameStore when it is needed,
 // so the store must still hold the content then.
 //
@@ -61,9 +64,9 @@ struct BlockContent {
 class OutgoingBlock {
  public:
   // Keeps the allocations of the previous content.
-  void assign_content(const FrameStore& store, const BlockContent& content);
+  void assign_content(const FrameStore& store, SharedBlockContent shared_content);
 
-  const BlockContent& get_content() const { return content_; }
+  const SharedBlockContent& get_content() const { return content_; }
   std::uint32_t get_fragment_count() const { return fragment_count_; }
   // Returns the lowest layer that a receiver cannot use without this fragment.
   int get_layer_index(std::uint32_t fragment_index) const;
@@ -110,18 +113,24 @@ class OutgoingBlock {
   Bytes messages_;                      // One for each fragment, max_downlink_message_size apart.
   std::vector<Bytes> parity_messages_;  // An element is empty until it is needed.
 
-  BlockContent content_;
+  SharedBlockContent content_;
 };
 
 // The most recently used shared blocks of one FrameStore. Most viewers without a head pose get one
 // of a few.
 class BlockCache {
  public:
+  // Returns the copy of content that a cached block has, or a new one.
+  SharedBlockContent share_content(const BlockContent& content) const;
   // The result is valid until the next call.
-  OutgoingBlock& get_block(const FrameStore& store, const BlockContent& content);
+  OutgoingBlock& get_block(const FrameStore& store, const SharedBlockContent& content);
 
  private:
-  std::vector<std::unique_ptr<OutgoingBlock>> blocks_;  // The most recently used is first.
+  using BlockList = std::vector<std::unique_ptr<OutgoingBlock>>;
+
+  BlockList::const_iterator find_block(const BlockContent& content) const;
+
+  BlockList blocks_;  // The most recently used is first.
 };
 
 }  // namespace voxcast

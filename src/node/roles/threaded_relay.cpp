@@ -41,6 +41,9 @@ ThreadedRelay::ThreadedRelay(EventLoop& loop, Network& network, Transport& backb
 ThreadedRelay::~ThreadedRelay() { loop_.remove_state_machine(*this); }
 
 Status ThreadedRelay::start_threads(int thread_count) {
+  // Huge pages spare each viewer's frame several TLB misses.
+  constexpr std::size_t huge_page_size = 2 << 20;
+  prefault_thread_heap(huge_page_size);
   if (thread_count == 1) return {};
   shard_loops_ = std::vector<EventLoop>(thread_count);
   auto networks = network_.create_viewer_shards(shard_loops_);
@@ -54,9 +57,6 @@ Status ThreadedRelay::start_threads(int thread_count) {
     network->set_handler(shards_.emplace_back(*network, verifier_, node_.get_budget(), options_,
                                               shards_.size() + 1, send_report));
   }
-  // Huge pages spare each viewer's frame several TLB misses.
-  constexpr std::size_t huge_page_size = 2 << 20;
-  prefault_thread_heap(huge_page_size);
   for (EventLoop& shard_loop : shard_loops_) {
     shard_loop.post([](TimePoint) { prefault_thread_heap(huge_page_size); });
     follow_media_priority(shard_loop);

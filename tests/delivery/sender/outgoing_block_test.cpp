@@ -69,7 +69,7 @@ TEST(OutgoingBlock, ParityReplacesExactlyAsManyLostFragmentsInAnyOrder) {
     store.add_layer({}, test_start_time, std::make_shared<EncodedLayer>(layer));
     BlockContent content{.frame_index = 0};
     content.add_unit(make_frame_unit(layer, 0, Form::Key));
-    OutgoingBlock& block = store.get_block(content);
+    OutgoingBlock& block = store.get_block(store.share_content(content));
     ASSERT_EQ(block.get_fragment_count(), fragment_count);
 
     std::vector<std::uint16_t> indexes =
@@ -97,7 +97,7 @@ TEST(OutgoingBlock, APrivateBlockSumsItsParityAsItsDataIsRead) {
     BlockContent content{.frame_index = 0, .hint_count = 2};
     content.add_unit(make_frame_unit(layer, 0, Form::Key));
     OutgoingBlock block;
-    block.assign_content(store, content);
+    block.assign_content(store, store.share_content(content));
     const std::size_t data_count = block.get_fragment_count(),
                       group_count = count_parity_groups(data_count);
     block.expect_parity(row_count * group_count);
@@ -145,7 +145,7 @@ TEST(BlockCache, ReturnsTheRequestedUnitsOnHitsAndAfterEvictions) {
       content.hints[0].area = static_cast<std::uint8_t>(random.draw_index(8));
     }
     // One fragment comes from parity.
-    OutgoingBlock& block = store.get_block(content);
+    OutgoingBlock& block = store.get_block(store.share_content(content));
     ASSERT_TRUE(read_payloads(block, draw_received_indexes(random, block.get_fragment_count(),
                                                            1)) == expected)
         << round;
@@ -160,7 +160,7 @@ TEST(OutgoingBlock, CarriesALayerThatIsOnlyInFastForm) {
   store.add_layer({}, test_start_time, std::make_shared<EncodedLayer>(layer));
   BlockContent content{.frame_index = 0};
   content.add_unit(make_frame_unit(layer, 0, Form::Fast));
-  EXPECT_EQ(read_payloads(store.get_block(content)),
+  EXPECT_EQ(read_payloads(store.get_block(store.share_content(content))),
             std::vector<Bytes>{layer.slices[0].fast_payload});
 }
 
