@@ -41,9 +41,9 @@ FramePair encode_frames(bool is_at_rest, std::span<const Tile> tiles = {}) {
 }
 
 // The working directory must be the root of the repository.
-FramePair read_fixture_frames(const std::string& name) {
+FramePair read_fixture_frames(const std::string& name, std::size_t first_index = 0) {
   const FixtureFrames frames = parse_fixture(*read_file("tests/codec/fixtures/" + name + ".vxc"));
-  return {frames[0], frames[1]};
+  return {frames[first_index], frames[first_index + 1]};
 }
 
 void apply_edit(ByteReader& input, MutableFrame& frame) {
@@ -116,9 +116,12 @@ FrameUnits join_streams(std::span<MutableFrame> streams, std::span<const Mutable
 
 void run_input(ByteReader input) {
   constexpr Tile tiles[] = {{1, 5, {0, 0}, {32, max_grid_extent}}, {2, 6, {16, 0}, {64, 48}}};
-  static const std::array frame_pairs = {
-      encode_frames(false), encode_frames(true), encode_frames(false, tiles),
-      read_fixture_frames("version1"), read_fixture_frames("version2")};
+  static const std::array frame_pairs = {encode_frames(false),
+                                         encode_frames(true),
+                                         encode_frames(false, tiles),
+                                         read_fixture_frames("version1"),
+                                         read_fixture_frames("version2"),
+                                         read_fixture_frames("version3_blocks", 1)};
   const FramePair& frames = frame_pairs[input.read<std::uint8_t>() % frame_pairs.size()];
   static FrameDecoder decoder;
   static const DecodeThreads threads(2);

@@ -16,12 +16,14 @@ class SimdTargetTest : public testing::TestWithParam<std::int64_t> {
   void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
 };
 
-// Each fixture freezes a bitstream version and is never regenerated. All have slices, a truncated
-// base layer, isolated voxels, motion and an empty frame. Version 3 also has unused slice indices,
-// slices at rest, geometry deltas, and tiles that overlap or are missing.
+// Each fixture freezes a bitstream version and is never regenerated. The first of each has slices,
+// a truncated base layer, isolated voxels, motion and an empty frame. Version 3 also has unused
+// slice indices, slices at rest, geometry deltas, and tiles that overlap or are missing. Its second
+// fixture has only block tracks with repeated, changed and new blocks.
 TEST_P(SimdTargetTest, FixtureDecodesToTheCommittedChecksums) {
-  for (const std::string path : {"tests/codec/fixtures/version1", "tests/codec/fixtures/version2",
-                                 "tests/codec/fixtures/version3"}) {
+  for (const std::string path :
+       {"tests/codec/fixtures/version1", "tests/codec/fixtures/version2",
+        "tests/codec/fixtures/version3", "tests/codec/fixtures/version3_blocks"}) {
     EXPECT_EQ(compute_fixture_checksums(parse_fixture(*read_file(path + ".vxc"))),
               *read_text_file(path + ".txt"));
   }

@@ -1,6 +1,7 @@
 #include "codec/decoder/frame_references.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace voxcast::codec {
 
@@ -9,7 +10,8 @@ void FrameReferences::start_frame(std::span<const FrameUnit> units) {
     for (Entry& entry : entries) {
       entry.layer_index = 0;
       entry.expected_size = 0;
-      auto& [geometry, leaves, copy] = entry.reference;
+      auto& [geometry, leaves, copy, repeated_unit] = entry.reference;
+      repeated_unit = nullptr;
       geometry.level = 0;
       leaves.positions.clear();
       copy.clear_levels();
@@ -46,6 +48,15 @@ void FrameReferences::release_buffers() {
       } else {
         excess_size += size;
       }
+    }
+  }
+}
+
+void FrameReferences::take_repeated_units() {
+  for (std::vector<Entry>& entries : entries_by_slice_) {
+    for (Entry& entry : entries) {
+      if (UnitReference* unit = std::exchange(entry.reference.repeated_unit, nullptr))
+        std::swap(entry.reference, *unit);
     }
   }
 }

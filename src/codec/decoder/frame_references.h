@@ -16,6 +16,8 @@ struct UnitReference {
   GeometryReference geometry;
   TrackReference leaves;
   TrackCopy copy;
+  // If not null, the previous frame's unit, which this one repeats. See take_repeated_units.
+  UnitReference* repeated_unit = nullptr;
 };
 
 // The units above the base layer of one decoded frame. It keeps its memory for the next.
@@ -23,6 +25,10 @@ class FrameReferences {
  public:
   // Forgets all units, and makes room for those of units.
   void start_frame(std::span<const FrameUnit> units);
+
+  // Takes the buffers of the previous frame's units that this frame repeats, which avoids copying
+  // them. Call once the frame has decoded without an error.
+  void take_repeated_units();
 
   // Returns null unless start_frame got a unit with the indices of unit. Thread-safe.
   UnitReference* find_unit(const FrameUnit& unit);

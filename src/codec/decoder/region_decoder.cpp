@@ -39,7 +39,7 @@ bool RegionDecoder::decode_base_layer(const FrameUnit& unit, ByteReader& reader)
   return true;
 }
 
-bool RegionDecoder::decode_unit(const FrameUnit& unit, const UnitReference* reference,
+bool RegionDecoder::decode_unit(const FrameUnit& unit, UnitReference* reference,
                                 ByteReader& reader, UnitReference& next_reference) {
   const int level = unit.role.node_level;
   if (unit.role.kind == LayerKind::Geometry) {
@@ -51,8 +51,16 @@ bool RegionDecoder::decode_unit(const FrameUnit& unit, const UnitReference* refe
     if (may_have_delta) next_reference.geometry.assign_level(region_, level + 1);
     return true;
   }
-  if (unit.role.kind != LayerKind::ColorTrack || !decode_track(unit, reference, reader))
+  if (unit.role.kind != LayerKind::ColorTrack || !has_cells_ || level > get_exact_level() ||
+      level < get_exact_level() - max_predicted_depth)
     return false;
+  if (reference != nullptr && reader.get_remaining_size() == 0) {
+    color_level_ = level;
+    next_reference.repeated_unit = reference;
+    return reference->copy.restore_levels(region_, level) &&
+           get_tree()[level].node_count == unit.point_count;
+  }
+  if (!decode_track(unit, reference, reader)) return false;
   next_reference.leaves.assign_leaves(get_tree(), level);
   if (is_track_independent_) next_reference.copy.assign_levels(region_, level);
   return true;
@@ -86,20 +94,13 @@ bool RegionDecoder::decode_geometry(const FrameUnit& unit, const GeometryReferen
 bool RegionDecoder::decode_track(const FrameUnit& unit, const UnitReference* reference,
                                  ByteReader& reader) {
   const int leaf_level = unit.role.node_level, exact_level = region_.get_exact_level();
-  if (!has_cells_ || leaf_level > exact_level || leaf_level < exact_level - max_predicted_depth)
-    return false;
-  is_track_independent_ = reference != nullptr && reader.get_remaining_size() == 0;
-  if (is_track_independent_) {
-    color_level_ = leaf_level;
-    return reference->copy.restore_levels(region_, leaf_level) &&
-           get_tree()[leaf_level].node_count == unit.point_count;
-  }
+  is_track_independent_ = false;
   for (int level = exact_level; level > leaf_level; --level) {
     if (region_.predict_children(level, executor_) > unit.point_count) return false;
     region_.get_tree().add_children(level, executor_);
   }
   return get_tree()[leaf_level].node_count == unit.point_count &&
-         decode_colors(unit, reference != nullptr ? &reference->leaves : nullptr, reader);
+         decode_colors(unit, reference, reader);
 }
 
 bool RegionDecoder::decode_levels(const FrameUnit& unit, const GeometryReference* reference,
@@ -116,41 +117,75 @@ bool RegionDecoder::decode_levels(const FrameUnit& unit, const GeometryReference
          tree[unit.role.node_level].node_count == unit.point_count;
 }
 
-bool RegionDecoder::decode_colors(const FrameUnit& unit, const TrackReference* reference,
+bool RegionDecoder::decode_colors(const FrameUnit& unit, const UnitReference* reference,
                                   ByteReader& reader) {
   const int leaf_level = color_level_ = unit.role.node_level;
   if (get_tree()[leaf_level].node_count == 0) return reader.is_complete();
   const auto first_byte = reader.read<std::uint8_t>();
-  is_track_independent_ = first_byte == independent_track_marker;
-  predictor_.assign_geometry(region_.get_tree(), leaf_level,
-                             is_track_independent_ ? no_cell_colors : region_.get_cell_colors());
+  is_track_independent_ = has_cells_ && (first_byte == independent_track_marker || first_byte == block_track_marker);
   const TrackHeader header{is_track_independent_ ? reader.read<std::uint8_t>() : first_byte,
                            reader.read<std::uint8_t>()};
   if (std::max(header.luma_step_code, header.chroma_step_code) > max_step_code) return false;
+  if (reference != nullptr &&
+      (reference->leaves.level != leaf_level || reference->leaves.positions.empty()))
+    return false;
+  if (first_byte == block_track_marker) return decode_blocks(unit.form, header, reference, reader);
+  predictor_.assign_geometry(get_tree(), leaf_level, is_track_independent_ ? no_cell_colors : region_.get_cell_colors());
   predictor_.start_track(header);
-  if (unit.form == Form::Fast) return decode_fast_colors(reader);
-  if (reference != nullptr && !decode_motion(*reference, reader)) return false;
-  SymbolReader symbols(get_coefficient_tables(), reader.read_bytes(reader.get_remaining_size()),
-                       symbol_bytes_);
-  predictor_.reconstruct_mean(code_mean(symbols, Int16x4{}));
-  for (int level = predictor_.get_transform().get_top_level(); level > leaf_level; --level)
-    decode_level(predictor_.start_level(level), symbols);
-  return symbols.is_complete() && reader.is_complete();
+  return (reference == nullptr || decode_motion(reference->leaves, reader)) &&
+         decode_values(unit.form, reader.read_bytes(reader.get_remaining_size())) &&
+         reader.is_complete();
 }
 
-bool RegionDecoder::decode_fast_colors(ByteReader& reader) {
-  predictor_.reconstruct_mean(Int16x4{reader.read<std::int16_t>(), reader.read<std::int16_t>(),
-                                      reader.read<std::int16_t>(), 0});
-  for (int level = predictor_.get_transform().get_top_level(); level > color_level_; --level)
-    decode_fast_level(predictor_.start_level(level), reader);
+bool RegionDecoder::decode_blocks(Form form, TrackHeader header, const UnitReference* reference,
+                                  ByteReader& reader) {
+  NodeTree& tree = get_tree();
+  const int leaf_level = color_level_, block_level = get_track_block_level(leaf_level, cell_level_);
+  if (reference != nullptr && !is_valid_block_level(block_level, leaf_level)) return false;
+  for (std::uint32_t index = 0; index < tree[block_level].node_count; ++index) {
+    const ByteSpan payload = reader.read_sized_bytes();
+    if (reader.has_failed()) return false;
+    if (reference != nullptr && payload.empty()) {
+      if (!reference->copy.restore_block(region_, leaf_level, index)) return false;
+      continue;
+    }
+    block_.assign_subtree(tree, block_level, index, leaf_level);
+    predictor_.assign_geometry(block_.get_tree(), leaf_level, no_cell_colors);
+    predictor_.start_track(header);
+    if (reference != nullptr) {
+      block_.assign_reference(reference->leaves);
+      predictor_.assign_reference(block_.get_reference(), block_.get_motion());
+    }
+    if (!decode_values(form, payload)) return false;
+    for (int level = cell_level_; level >= leaf_level; --level) {
+      const NodeRange nodes = tree.get_descendants(block_level, {index, index + 1}, level);
+      std::copy_n(block_.get_tree()[level].colors.data(), nodes.size(),
+                  &tree[level].colors[nodes.begin]);
+    }
+  }
   return reader.is_complete();
+}
+
+bool RegionDecoder::decode_values(Form form, ByteSpan payload) {
+  const int top_level = predictor_.get_transform().get_top_level();
+  if (form == Form::Fast) {
+    ByteReader reader(payload);
+    predictor_.reconstruct_mean(Int16x4{reader.read<std::int16_t>(), reader.read<std::int16_t>(),
+                                        reader.read<std::int16_t>(), 0});
+    for (int level = top_level; level > color_level_; --level)
+      decode_fast_level(predictor_.start_level(level), reader);
+    return reader.is_complete();
+  }
+  SymbolReader symbols(get_coefficient_tables(), payload, symbol_bytes_);
+  predictor_.reconstruct_mean(code_mean(symbols, Int16x4{}));
+  for (int level = top_level; level > color_level_; --level)
+    decode_level(predictor_.start_level(level), symbols);
+  return symbols.is_complete();
 }
 
 bool RegionDecoder::decode_motion(const TrackReference& reference, ByteReader& reader) {
   const int block_level = reader.read_varint<int>(max_level);
-  if (reference.level != color_level_ || reference.positions.empty() ||
-      !is_valid_block_level(block_level, color_level_))
-    return false;
+  if (!is_valid_block_level(block_level, color_level_)) return false;
   BitReader bits(reader.read_sized_bytes());
   motion_grid_.assign_blocks(get_tree(), block_level);
   motion_.grid = &motion_grid_;

@@ -2,6 +2,7 @@
 
 #include "codec/bitstream/frame_header.h"
 #include "codec/bitstream/geometry_stream.h"
+#include "codec/color/track_blocks.h"
 #include "codec/color/track_predictor.h"
 #include "codec/decoder/frame_references.h"
 
@@ -20,7 +21,7 @@ class RegionDecoder {
 
   bool decode_base_layer(const FrameUnit& unit, ByteReader& reader);
   // reference is null for the key form. next_reference, which is empty, receives the unit.
-  bool decode_unit(const FrameUnit& unit, const UnitReference* reference, ByteReader& reader,
+  bool decode_unit(const FrameUnit& unit, UnitReference* reference, ByteReader& reader,
                    UnitReference& next_reference);
 
   bool has_cells() const { return has_cells_; }
@@ -38,8 +39,11 @@ class RegionDecoder {
                        ByteReader& reader);
   bool decode_track(const FrameUnit& unit, const UnitReference* reference, ByteReader& reader);
   bool decode_levels(const FrameUnit& unit, const GeometryReference* reference, ByteReader& reader);
-  bool decode_colors(const FrameUnit& unit, const TrackReference* reference, ByteReader& reader);
-  bool decode_fast_colors(ByteReader& reader);
+  bool decode_colors(const FrameUnit& unit, const UnitReference* reference, ByteReader& reader);
+  bool decode_blocks(Form form, TrackHeader header, const UnitReference* reference,
+                     ByteReader& reader);
+  // Decodes the track that predictor_ has started.
+  bool decode_values(Form form, ByteSpan payload);
   bool decode_motion(const TrackReference& reference, ByteReader& reader);
   void store_cells();
 
@@ -53,6 +57,7 @@ class RegionDecoder {
   GeometryStream geometry_;
   GeometryDeltaStream geometry_delta_;
   TrackPredictor predictor_;
+  TrackBlock block_;
   AlignedBuffer<std::uint8_t> symbol_bytes_;
   MotionGrid motion_grid_;
   MotionField motion_;

@@ -103,7 +103,7 @@ Status StreamDecoder::decode_unit(const FrameUnit& unit, RegionDecoder& region) 
     if (header_.tile) slices_.count = std::max(slices_.count, min_tile_box_count);
     are_slices_known_ = true;
   }
-  const UnitReference* reference = nullptr;
+  UnitReference* reference = nullptr;
   if (unit.form == Form::Delta) {
     reference = references_[reference_index_].find_unit(unit);
     if (reference == nullptr) return make_invalid_payload_error(unit);
@@ -131,6 +131,11 @@ Status StreamDecoder::decode_isolated_voxels(std::span<Point>& output) {
     output = output.subspan(isolated_voxels_.node_count);
   }
   return {};
+}
+
+void StreamDecoder::commit_frame() {
+  get_new_references().take_repeated_units();
+  reference_index_ = 1 - reference_index_;
 }
 
 }  // namespace voxcast::codec

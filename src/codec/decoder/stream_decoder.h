@@ -42,7 +42,7 @@ class StreamDecoder {
   // Removes the points that it writes from the start of output.
   Status decode_isolated_voxels(std::span<Point>& output);
   // Makes the frame the reference.
-  void commit_frame() { reference_index_ = 1 - reference_index_; }
+  void commit_frame();
 
  private:
   Status check_slice_counts() const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "codec/color/track_blocks.h"
+
 namespace voxcast::codec {
 
 void TrackCopy::assign_levels(const Region& region, int leaf_level) {
@@ -10,8 +12,17 @@ void TrackCopy::assign_levels(const Region& region, int leaf_level) {
   node_counts_.clear();
   colors_.clear();
   predicted_occupancy_.clear();
-  for (int level = region.get_cell_colors().level; level >= leaf_level; --level) {
-    const TreeLevel& nodes = region.get_tree()[level];
+  block_offsets_.clear();
+  const NodeTree& tree = region.get_tree();
+  const int cell_level = region.get_cell_colors().level;
+  const int block_level = get_track_block_level(leaf_level, cell_level);
+  const std::span<const Position> blocks = tree[block_level].get_positions();
+  blocks_.assign(blocks.begin(), blocks.end());
+  for (int level = cell_level; level >= leaf_level; --level) {
+    const TreeLevel& nodes = tree[level];
+    for (std::uint32_t block = 0; block <= blocks.size(); ++block)
+      block_offsets_.push_back(colors_.size() +
+                               tree.get_descendants(block_level, {0, block}, level).end);
     node_counts_.push_back(nodes.node_count);
     colors_.insert(colors_.end(), nodes.colors.data(), nodes.colors.data() + nodes.node_count);
     if (level > exact_level_ || level == leaf_level) continue;
@@ -40,6 +51,25 @@ bool TrackCopy::restore_levels(Region& region, int leaf_level) const {
       tree.add_children(level);
     }
     --level;
+  }
+  return true;
+}
+
+bool TrackCopy::restore_block(Region& region, int leaf_level, std::uint32_t block_index) const {
+  const int cell_level = region.get_cell_colors().level;
+  if (leaf_level != leaf_level_ || std::ssize(node_counts_) != cell_level + 1 - leaf_level)
+    return false;
+  NodeTree& tree = region.get_tree();
+  const int block_level = get_track_block_level(leaf_level, cell_level);
+  const Position position = tree[block_level].positions[block_index];
+  const auto block = std::ranges::lower_bound(blocks_, to_morton_code(position), {}, to_morton_code);
+  if (block == blocks_.end() || *block != position) return false;
+  std::size_t offset_index = block - blocks_.begin();
+  for (int level = cell_level; level >= leaf_level; --level, offset_index += blocks_.size() + 1) {
+    const NodeRange nodes = tree.get_descendants(block_level, {block_index, block_index + 1}, level);
+    const std::uint32_t offset = block_offsets_[offset_index];
+    if (block_offsets_[offset_index + 1] - offset != nodes.size()) return false;
+    std::copy_n(&colors_[offset], nodes.size(), &tree[level].colors[nodes.begin]);
   }
   return true;
 }

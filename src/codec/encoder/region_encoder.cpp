@@ -215,11 +215,18 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
   const int leaf_level = units[0].plan->role.node_level;
   const std::uint32_t leaf_count = source_.get_tree()[leaf_level].node_count;
   if (leaf_count == 0) return;
-  track_encoder_.assign_colors(source_.get_region(), leaf_level, colors,
-                               task.history->memo.is_at_rest());
   track_encoder_.set_error_bounded(units[0].plan->exact_level == 0);
+  for (const UnitTask& unit : units) unit.output->point_count = leaf_count;
+  // A smaller track decodes too quickly to pay for the bytes of blocks.
+  constexpr std::uint32_t min_block_track_leaf_count = 16'000;
+  const bool is_at_rest = task.history->memo.is_at_rest();
+  if (is_at_rest && leaf_count >= min_block_track_leaf_count)
+    return encode_block_tracks(task, units, colors);
+  track_encoder_.assign_colors(source_.get_tree(), leaf_level, colors,
+                               is_at_rest ? no_cell_colors : source_.get_region().get_cell_colors());
   for (const UnitTask& unit : units) {
-    unit.output->point_count = leaf_count;
+    task.history->units[unit.layer_index].blocks.clear();
+    if (is_at_rest) write_track_marker(independent_track_marker, *unit.output);
     track_encoder_.set_leaves_needed(is_delta_due(task, unit, 1));
     if (task.history->units[unit.layer_index].motion.grid != nullptr) {
       encode_with_reference(task, unit);
@@ -230,6 +237,35 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
     RegionHistory::Unit& track = task.history->units[unit.layer_index];
     track.leaves.assign_leaves(source_.get_tree(), leaf_level);
     track.frame_index = task.frame_index;
+  }
+}
+
+void RegionEncoder::encode_block_tracks(const RegionTask& task,
+                                              std::span<const UnitTask> units,
+                                              const ColorVector* colors) {
+  const Region& region = source_.get_region();
+  const int leaf_level = units[0].plan->role.node_level;
+  const int block_level = get_track_block_level(leaf_level, region.get_cell_colors().level);
+  for (const UnitTask& unit : units) {
+    RegionHistory::Unit& track = task.history->units[unit.layer_index];
+    EncodedSlice& output = *unit.output;
+    const bool has_reference =
+        can_try_delta(task, unit) && is_valid_block_level(block_level, leaf_level);
+    if (has_reference) output.delta_payload = output.key_payload;
+    write_track_marker(block_track_marker, output);
+    block_encoder_.encode_track(
+        region, leaf_level, colors, track_encoder_,
+        {unit.plan->steps, has_reference ? &track.leaves : nullptr, track.blocks, output});
+    if (output.delta_payload.size() >= output.key_payload.size()) output.delta_payload.clear();
+  }
+  // A second loop, since colors may be the tree's.
+  for (const UnitTask& unit : units) {
+    RegionHistory::Unit& track = task.history->units[unit.layer_index];
+    copy_decoded_colors(track.blocks, source_.get_tree()[leaf_level]);
+    track.leaves.assign_leaves(source_.get_tree(), leaf_level);
+    track.frame_index = task.frame_index;
+    track.failure_count = 0;
+    track.next_delta_frame_index = task.frame_index + 1;
   }
 }
 

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/encoder/block_track_encoder.h"
 #include "codec/encoder/color_resampling.h"
 #include "codec/encoder/ladder_plan.h"
 #include "codec/encoder/motion_estimator.h"
@@ -19,6 +20,7 @@ struct RegionHistory {
     // A unit has one of these.
     TrackReference leaves;
     GeometryReference geometry;
+    std::vector<EncodedBlock> blocks;  // Of leaves, if they are those of a block track.
     std::int64_t frame_index = -1;  // Of the reference.
     int failure_count = 0;          // Of the last delta forms, which saved too little.
     std::int64_t next_delta_frame_index = 0;
@@ -81,11 +83,14 @@ class RegionEncoder {
   // Both take consecutive tracks with the same geometry.
   void encode_predicted_tracks(const RegionTask& task, std::span<const UnitTask> units);
   void encode_tracks(const RegionTask& task, std::span<const UnitTask> units, ColorVector* colors);
+  void encode_block_tracks(const RegionTask& task, std::span<const UnitTask> units,
+ const ColorVector* colors);
   void encode_with_reference(const RegionTask& task, const UnitTask& unit);
 
   double min_delta_saving_;
   SourceRegion source_;
   TrackEncoder track_encoder_;
+  BlockTrackEncoder block_encoder_;
   MotionEstimator motion_estimator_;
   // The exact geometry, while the tree holds the predicted one.
   Refinement exact_children_;

@@ -4,32 +4,30 @@
 #include "core/byte_writer.h"
 
 namespace voxcast::codec {
-namespace {
 
-void write_track_header(TrackHeader header, bool is_independent, EncodedSlice& slice) {
+void write_track_marker(std::uint8_t marker, EncodedSlice& slice) {
   for (const Form form : all_forms) {
-    Bytes& payload = slice.get_payload(form);
-    if (payload.empty()) continue;
-    if (is_independent) payload.push_back(independent_track_marker);
-    payload.insert(payload.end(), {header.luma_step_code, header.chroma_step_code});
+    if (!slice.get_payload(form).empty()) slice.get_payload(form).push_back(marker);
   }
 }
 
-}  // namespace
+void write_track_header(TrackHeader header, EncodedSlice& slice) {
+  for (const Form form : all_forms) {
+    Bytes& payload = slice.get_payload(form);
+    if (!payload.empty())
+      payload.insert(payload.end(), {header.luma_step_code, header.chroma_step_code});
+  }
+}
 
-void TrackEncoder::assign_colors(Region& region, int leaf_level, ColorVector* colors,
-                                 bool is_independent) {
-  is_independent_ = is_independent;
-  predictor_.assign_geometry(region.get_tree(), leaf_level,
-                             is_independent ? no_cell_colors : region.get_cell_colors());
+void TrackEncoder::assign_colors(NodeTree& tree, int leaf_level, ColorVector* colors,
+                                 const CellColors& cells) {
+  predictor_.assign_geometry(tree, leaf_level, cells);
   predictor_.get_transform().analyze_colors(leaf_level, colors, targets_);
 }
 
 void TrackEncoder::encode_track(TrackHeader header, EncodedSlice& slice) {
-  predictor_.start_track(header);
-  write_track_header(header, is_independent_, slice);
-  encode_levels(false, slice.fast_payload);
-  finish_stream(key_encoder_, slice.key_payload);
+  write_track_header(header, slice);
+  encode_values(header, nullptr, {}, slice);
 }
 
 void TrackEncoder::encode_track(TrackHeader header, const TrackReference& reference,
@@ -38,14 +36,19 @@ void TrackEncoder::encode_track(TrackHeader header, const TrackReference& refere
   BitWriter motion_writer(motion_stream);
   code_motion_field(motion_writer, motion);
   motion_writer.finish_stream();
-  predictor_.start_track(header);
-  predictor_.assign_reference(reference, motion);
-  write_track_header(header, is_independent_, slice);
-  encode_levels(true, slice.fast_payload);
-  finish_stream(key_encoder_, slice.key_payload);
+  write_track_header(header, slice);
   slice.delta_payload.push_back(motion.grid->block_level);
   ByteWriter(slice.delta_payload).write_sized_bytes(motion_stream);
-  finish_stream(delta_encoder_, slice.delta_payload);
+  encode_values(header, &reference, motion, slice);
+}
+
+void TrackEncoder::encode_values(TrackHeader header, const TrackReference* reference,
+                                 const MotionField& motion, EncodedSlice& slice) {
+  predictor_.start_track(header);
+  if (reference != nullptr) predictor_.assign_reference(*reference, motion);
+  encode_levels(reference != nullptr, slice.fast_payload);
+  finish_stream(key_encoder_, slice.key_payload);
+  if (reference != nullptr) finish_stream(delta_encoder_, slice.delta_payload);
 }
 
 void TrackEncoder::encode_levels(bool has_delta_form, Bytes& fast_payload) {

@@ -33,20 +33,33 @@ void Region::start_slice(const Region& trunk, const VoxelBox& box) {
   const NodeBox own_cells = box.get_nodes(cell_level),
                 near_cells = box.get_nodes(cell_level, cell_margin);
   const NodeBox near_nodes = box.get_nodes(exact_level_, surroundings_width);
-  for (std::uint32_t cell = 0; cell < cells.node_count; ++cell) {
-    if (!near_cells.contains(cells.positions[cell])) continue;
+  const auto add_cell = [&](std::uint32_t cell) {
+    if (!near_cells.contains(cells.positions[cell])) return;
     if (own_cells.contains(cells.positions[cell])) {
       if (cell_ranges_.empty() || cell_ranges_.back().end != cell) cell_ranges_.push_back({cell});
       cell_ranges_.back().end = cell + 1;
       positions_.push_back(cells.positions[cell]);
       cells_.colors.push_back(trunk.cells_.colors[cell]);
-      continue;
+      return;
     }
     const NodeRange nodes = trunk.tree_.get_descendants(cell_level, {cell, cell + 1}, exact_level_);
     for (const Position node :
          trunk.tree_[exact_level_].get_positions().subspan(nodes.begin, nodes.size())) {
       if (near_nodes.contains(node)) surroundings_[exact_level_].push_back(node);
     }
+  };
+  // Most cells of a large frame are far from box, so their ancestors are tested first.
+  const int ancestor_level = std::min(cell_level + 2, max_level);
+  const int depth = ancestor_level - cell_level;
+  const NodeBox near_ancestors{
+      get_ancestor(near_cells.min, depth),
+      get_ancestor(near_cells.end + make_position(1, 1, 1) * ((1 << depth) - 1), depth)};
+  const TreeLevel& ancestors = trunk.tree_[ancestor_level];
+  for (std::uint32_t ancestor = 0; ancestor < ancestors.node_count; ++ancestor) {
+    if (!near_ancestors.contains(ancestors.positions[ancestor])) continue;
+    const NodeRange range =
+        trunk.tree_.get_descendants(ancestor_level, {ancestor, ancestor + 1}, cell_level);
+    for (std::uint32_t cell = range.begin; cell < range.end; ++cell) add_cell(cell);
   }
   tree_.start_at_nodes(cell_level, positions_);
   for (int level = cell_level; level > exact_level_; --level) {
