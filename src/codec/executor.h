@@ -13,19 +13,27 @@ using ParallelFor = std::function<void(int task_count, const std::function<void(
 // The caller's threads. No task waits for another, so parallel_for may run them in any order, or
 // all on one thread.
 struct Executor {
-  int thread_count = 1;  // Includes the calling thread. Above 1, it requires parallel_for.
+  int thread_count = 1;  // Includes the calling thread. From 2 to 64, it requires parallel_for.
   ParallelFor parallel_for;
 
   // Calls process(worker_index, item_index) for each item, starting them in the order of their
-  // indices. Concurrent calls differ in worker_index, which is below thread_count.
+  // indices. Concurrent calls differ in worker_index, which is below thread_count. A thread keeps
+  // its worker_index between passes where possible, so that its working memory stays in its cache.
   void process_items(int item_count, const auto& process) const {
-    std::atomic<int> next_index = 0;
-    const auto run_worker = [&](int worker_index) {
-      for (int index = next_index++; index < item_count; index = next_index++)
-        process(worker_index, index);
-    };
     const int worker_count = std::min(thread_count, item_count);
-    worker_count > 1 ? parallel_for(worker_count, std::cref(run_worker)) : run_worker(0);
+    if (worker_count <= 1) {
+      for (int index = 0; index < item_count; ++index) process(0, index);
+      return;
+    }
+    std::atomic<int> next_index = 0;
+    std::atomic<std::uint64_t> used_worker_indices = 0;
+    const auto run_worker = [&](int) {
+      int index = next_index++;
+      if (index >= item_count) return;
+      const int worker_index = acquire_worker_index(used_worker_indices);
+      for (; index < item_count; index = next_index++) process(worker_index, index);
+    };
+    parallel_for(worker_count, std::cref(run_worker));
   }
 
   // Returns an executor whose threads each get at least min_share of element_count.
@@ -46,6 +54,18 @@ struct Executor {
                     process(worker_index, index * range_size,
                             std::min(element_count, (index + 1) * range_size));
                   });
+  }
+
+ private:
+  // Sets a clear bit of used_indices, of which one is below thread_count, and returns its index.
+  int acquire_worker_index(std::atomic<std::uint64_t>& used_indices) const {
+    static thread_local int preferred_index = 0;
+    for (int index = preferred_index % thread_count;; index = (index + 1) % thread_count) {
+      const std::uint64_t bit = std::uint64_t{1} << index;
+      if ((used_indices.fetch_or(bit) & bit) != 0) continue;
+      if (preferred_index < thread_count) preferred_index = index;
+      return index;
+    }
   }
 };
 

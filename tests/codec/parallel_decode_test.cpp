@@ -84,9 +84,9 @@ int count_parallel_passes(const FrameUnits& frame) {
   return pass_count;
 }
 
-TEST(ExecutorUseTest, SlicesShareOnePassAndUnslicedUpsamplingHasSeveral) {
+TEST(ExecutorUseTest, TrunkAndSlicesHaveOnePassEachAndUnslicedUpsamplingHasSeveral) {
   const FrameLayers layers = encode_frame(make_sheet(300), {.voxels_per_slice = 8000});
-  EXPECT_EQ(count_parallel_passes(make_frame_units(layers, Form::Key)), 1);
+  EXPECT_EQ(count_parallel_passes(make_frame_units(layers, Form::Key)), 2);
   EXPECT_GE(count_parallel_passes(make_frame_units(layers, Form::Key, 2)), 4);
 }
 

@@ -43,6 +43,8 @@ class GeometryStream {
                : coder_.decode_occupancy(nodes, reader.read_sized_bytes(), occupancy);
   }
 
+  bool load_recent_networks() { return coder_.load_recent_networks(); }
+
  private:
   static bool read_raw_nodes(std::size_t node_count, std::uint8_t* occupancy, ByteReader& reader) {
     const ByteSpan bytes = reader.read_bytes(node_count);

@@ -1,9 +1,20 @@
 #include "codec/decoder/region_decoder.h"
 
+#include "codec/cache_warming.h"
 #include "codec/color/color_prediction.h"
 #include "codec/decoder/level_decoder.h"
+#include "codec/geometry/networks.h"
 
 namespace voxcast::codec {
+
+void RegionDecoder::load_recent_tables() {
+  if (!geometry_.load_recent_networks()) return;
+  const SymbolTables& tables = get_coefficient_tables();
+  load_into_cache(tables.decoder_entries.data(), std::span(tables.decoder_entries).size_bytes());
+  load_into_cache(tables.distribution_indices, coefficient_context_count);
+  for (const int level : {2, 3})
+    load_into_cache(&get_coarse_upsampler_network(level), sizeof(CoarseUpsamplerNetwork));
+}
 
 void RegionDecoder::start_trunk(const FrameHeader& header, const Executor& executor) {
   executor_ = executor;
@@ -39,8 +50,8 @@ bool RegionDecoder::decode_base_layer(const FrameUnit& unit, ByteReader& reader)
   return true;
 }
 
-bool RegionDecoder::decode_unit(const FrameUnit& unit, UnitReference* reference,
-                                ByteReader& reader, UnitReference& next_reference) {
+bool RegionDecoder::decode_unit(const FrameUnit& unit, UnitReference* reference, ByteReader& reader,
+                                UnitReference& next_reference) {
   const int level = unit.role.node_level;
   if (unit.role.kind == LayerKind::Geometry) {
     const bool may_have_delta = has_cells_ && level + 1 == region_.get_exact_level();
@@ -122,7 +133,8 @@ bool RegionDecoder::decode_colors(const FrameUnit& unit, const UnitReference* re
   const int leaf_level = color_level_ = unit.role.node_level;
   if (get_tree()[leaf_level].node_count == 0) return reader.is_complete();
   const auto first_byte = reader.read<std::uint8_t>();
-  is_track_independent_ = has_cells_ && (first_byte == independent_track_marker || first_byte == block_track_marker);
+  is_track_independent_ =
+      has_cells_ && (first_byte == independent_track_marker || first_byte == block_track_marker);
   const TrackHeader header{is_track_independent_ ? reader.read<std::uint8_t>() : first_byte,
                            reader.read<std::uint8_t>()};
   if (std::max(header.luma_step_code, header.chroma_step_code) > max_step_code) return false;
@@ -130,7 +142,8 @@ bool RegionDecoder::decode_colors(const FrameUnit& unit, const UnitReference* re
       (reference->leaves.level != leaf_level || reference->leaves.positions.empty()))
     return false;
   if (first_byte == block_track_marker) return decode_blocks(unit.form, header, reference, reader);
-  predictor_.assign_geometry(get_tree(), leaf_level, is_track_independent_ ? no_cell_colors : region_.get_cell_colors());
+  predictor_.assign_geometry(get_tree(), leaf_level,
+                             is_track_independent_ ? no_cell_colors : region_.get_cell_colors());
   predictor_.start_track(header);
   return (reference == nullptr || decode_motion(reference->leaves, reader)) &&
          decode_values(unit.form, reader.read_bytes(reader.get_remaining_size())) &&

@@ -12,6 +12,10 @@ namespace voxcast::codec {
 // and returns false if the unit is invalid.
 class RegionDecoder {
  public:
+  // Reads the tables that it used since the last call into the calling thread's cache, which other
+  // work has filled between two frames.
+  void load_recent_tables();
+
   // The trunk's levels are predicted on the threads of executor.
   void start_trunk(const FrameHeader& header, const Executor& executor);
   // Requires trunk.has_cells().

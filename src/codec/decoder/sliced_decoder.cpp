@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <numeric>
 #include <tuple>
@@ -102,14 +103,27 @@ class SlicedDecoder : public VersionDecoder {
   Status decode_trunks(const FrameUnits& frame, std::size_t capacity, const Executor& executor) {
     VOXCAST_RETURN_IF_ERROR(start_streams(frame, capacity));
     statuses_.assign(streams_.size(), {});
-    executor.process_items(static_cast<int>(streams_.size()), [&](int, int index) {
-      statuses_[index] =
-          streams_[index]->decode_trunk(streams_.size() == 1 ? executor : Executor());
-    });
+    are_tables_loaded_.fill(false);
+    // Workers without a trunk wake up and load their tables meanwhile.
+    const int stream_count = static_cast<int>(streams_.size());
+    const bool has_slices = stream_count > 1 || stage_.has_slices();
+    executor.process_items(
+        has_slices ? std::max(stream_count, executor.thread_count) : 1,
+        [&](int worker_index, int index) {
+          prepare_slice_decoder(worker_index);
+          if (index < stream_count)
+            statuses_[index] = streams_[index]->decode_trunk(has_slices ? Executor() : executor);
+        });
     for (const Status& status : statuses_) VOXCAST_RETURN_IF_ERROR(status);
     plan_slices(frame);
     point_budget_ = std::min<std::size_t>(frame.point_budget, get_max_point_count(frame));
     return {};
+  }
+
+  RegionDecoder& prepare_slice_decoder(int worker_index) {
+    if (!std::exchange(are_tables_loaded_[worker_index], true))
+      slice_decoders_[worker_index].load_recent_tables();
+    return slice_decoders_[worker_index];
   }
 
   void plan_slices(const FrameUnits& frame) {
@@ -161,7 +175,7 @@ class SlicedDecoder : public VersionDecoder {
     statuses_.assign(tasks_.size(), {});
     executor.process_items(plan_.get_slice_count(), [&](int worker_index, int rank) {
       statuses_[order_[rank]] =
-          decode_slice(order_[rank], slice_decoders_[worker_index], writer_, executor);
+          decode_slice(order_[rank], prepare_slice_decoder(worker_index), writer_, executor);
     });
     for (const Status& status : statuses_) VOXCAST_RETURN_IF_ERROR(status);
     return {};
@@ -233,6 +247,7 @@ class SlicedDecoder : public VersionDecoder {
   UpsamplingPlan plan_;
   std::size_t point_budget_ = 0;
   std::array<RegionDecoder, max_decode_thread_count> slice_decoders_;  // By worker.
+  std::array<bool, max_decode_thread_count> are_tables_loaded_{};      // By worker.
   SliceWriter writer_;
 };
 

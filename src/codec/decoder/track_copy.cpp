@@ -62,11 +62,13 @@ bool TrackCopy::restore_block(Region& region, int leaf_level, std::uint32_t bloc
   NodeTree& tree = region.get_tree();
   const int block_level = get_track_block_level(leaf_level, cell_level);
   const Position position = tree[block_level].positions[block_index];
-  const auto block = std::ranges::lower_bound(blocks_, to_morton_code(position), {}, to_morton_code);
+  const auto block =
+      std::ranges::lower_bound(blocks_, to_morton_code(position), {}, to_morton_code);
   if (block == blocks_.end() || *block != position) return false;
   std::size_t offset_index = block - blocks_.begin();
   for (int level = cell_level; level >= leaf_level; --level, offset_index += blocks_.size() + 1) {
-    const NodeRange nodes = tree.get_descendants(block_level, {block_index, block_index + 1}, level);
+    const NodeRange nodes =
+        tree.get_descendants(block_level, {block_index, block_index + 1}, level);
     const std::uint32_t offset = block_offsets_[offset_index];
     if (block_offsets_[offset_index + 1] - offset != nodes.size()) return false;
     std::copy_n(&colors_[offset], nodes.size(), &tree[level].colors[nodes.begin]);

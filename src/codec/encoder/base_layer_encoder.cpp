@@ -30,7 +30,8 @@ bool BaseLayerEncoder::fit_colors(SourceRegion& trunk, int level, TrackHeader st
   constexpr int max_target_coarseness = 18;
   const int max_coarseness = max_step_code - steps.chroma_step_code;
   const std::size_t geometry_size = payload.size();
-  track_encoder_.assign_colors(trunk.get_tree(), level, trunk.load_colors(level), trunk.get_region().get_cell_colors());
+  track_encoder_.assign_colors(trunk.get_tree(), level, trunk.load_colors(level),
+                               trunk.get_region().get_cell_colors());
   // The search starts just below the previous frame's result.
   for (coarseness_ = std::max(coarseness_ - increment, 0);; coarseness_ += increment) {
     const auto coarsen = [&](int code) {

@@ -44,9 +44,9 @@ void BlockTrackEncoder::encode_track(const Region& region, int leaf_level,
     const Position position = tree[block_level].positions[index];
     const NodeRange leaves = tree.get_descendants(block_level, {index, index + 1}, leaf_level);
     const std::span leaf_colors(colors + leaves.begin, leaves.size());
-    const std::uint64_t hash = hash_elements(
-        tree[leaf_level].get_positions().subspan(leaves.begin, leaves.size()),
-        hash_elements(leaf_colors, settings_hash));
+    const std::uint64_t hash =
+        hash_elements(tree[leaf_level].get_positions().subspan(leaves.begin, leaves.size()),
+                      hash_elements(leaf_colors, settings_hash));
     previous = std::find_if(previous, previous_blocks.end(), [&](const EncodedBlock& block) {
       return to_morton_code(block.position) >= to_morton_code(position);
     });

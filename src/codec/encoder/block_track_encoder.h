@@ -34,7 +34,8 @@ class BlockTrackEncoder {
                     TrackEncoder& track_encoder, const BlockTrackTask& task);
 
  private:
-  // Sets the payloads and the colors of block, which is loaded in block_, and returns its delta form.
+  // Sets the payloads and the colors of block, which is loaded in block_, and returns its delta
+  // form.
   Bytes encode_block(int leaf_level, std::span<const ColorVector> colors,
                      TrackEncoder& track_encoder, const BlockTrackTask& task, EncodedBlock& block);
 

@@ -222,8 +222,9 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
   const bool is_at_rest = task.history->memo.is_at_rest();
   if (is_at_rest && leaf_count >= min_block_track_leaf_count)
     return encode_block_tracks(task, units, colors);
-  track_encoder_.assign_colors(source_.get_tree(), leaf_level, colors,
-                               is_at_rest ? no_cell_colors : source_.get_region().get_cell_colors());
+  track_encoder_.assign_colors(
+      source_.get_tree(), leaf_level, colors,
+      is_at_rest ? no_cell_colors : source_.get_region().get_cell_colors());
   for (const UnitTask& unit : units) {
     task.history->units[unit.layer_index].blocks.clear();
     if (is_at_rest) write_track_marker(independent_track_marker, *unit.output);
@@ -240,9 +241,8 @@ void RegionEncoder::encode_tracks(const RegionTask& task, std::span<const UnitTa
   }
 }
 
-void RegionEncoder::encode_block_tracks(const RegionTask& task,
-                                              std::span<const UnitTask> units,
-                                              const ColorVector* colors) {
+void RegionEncoder::encode_block_tracks(const RegionTask& task, std::span<const UnitTask> units,
+                                        const ColorVector* colors) {
   const Region& region = source_.get_region();
   const int leaf_level = units[0].plan->role.node_level;
   const int block_level = get_track_block_level(leaf_level, region.get_cell_colors().level);

@@ -21,8 +21,8 @@ struct RegionHistory {
     TrackReference leaves;
     GeometryReference geometry;
     std::vector<EncodedBlock> blocks;  // Of leaves, if they are those of a block track.
-    std::int64_t frame_index = -1;  // Of the reference.
-    int failure_count = 0;          // Of the last delta forms, which saved too little.
+    std::int64_t frame_index = -1;     // Of the reference.
+    int failure_count = 0;             // Of the last delta forms, which saved too little.
     std::int64_t next_delta_frame_index = 0;
     MotionField motion;  // On motion_grid. Its grid is null if this frame tries no delta form.
   };
@@ -84,7 +84,7 @@ class RegionEncoder {
   void encode_predicted_tracks(const RegionTask& task, std::span<const UnitTask> units);
   void encode_tracks(const RegionTask& task, std::span<const UnitTask> units, ColorVector* colors);
   void encode_block_tracks(const RegionTask& task, std::span<const UnitTask> units,
- const ColorVector* colors);
+                           const ColorVector* colors);
   void encode_with_reference(const RegionTask& task, const UnitTask& unit);
 
   double min_delta_saving_;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <type_traits>
+#include <utility>
 
+#include "codec/cache_warming.h"
 #include "codec/simd_targets.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -324,11 +326,20 @@ bool GeometryCoder::decode_occupancy(const LevelNodes& nodes, ByteSpan input,
   padded_input_.reserve(words.size());
   std::ranges::copy(words, padded_input_.data());
   sweep_.start_sweep(nodes, CoderInputs::direction);
+  recent_models_ |= 1U << header % coder_model_count;
   const auto decode = HWY_DYNAMIC_DISPATCH(decode_planes);
   return decode(get_coder_network(static_cast<int>(header % coder_model_count)),
                 header / coder_model_count % coder_lane_count + 1, sweep_,
                 {padded_input_.data(), words.size()}, occupancy) &&
          header < coder_model_count * coder_lane_count;
+}
+
+bool GeometryCoder::load_recent_networks() {
+  for (int index = 0; index < coder_model_count; ++index) {
+    if ((recent_models_ >> index & 1) != 0)
+      load_into_cache(&get_coder_network(index), sizeof(CoderNetwork));
+  }
+  return std::exchange(recent_models_, 0) != 0;
 }
 
 }  // namespace voxcast::codec

@@ -30,6 +30,10 @@ class GeometryCoder {
   [[nodiscard]] bool decode_occupancy(const LevelNodes& nodes, ByteSpan input,
                                       std::uint8_t* occupancy);
 
+  // Reads the networks that it has decoded with since the last call into the calling thread's
+  // cache. Returns false if there are none.
+  bool load_recent_networks();
+
  private:
   int choose_model(std::size_t node_count) const;
 
@@ -40,6 +44,7 @@ class GeometryCoder {
   std::vector<std::size_t> plane_sizes_;
   std::vector<RangeShift> range_shifts_;
   AlignedBuffer<std::uint8_t> padded_input_;
+  unsigned recent_models_ = 0;  // One bit for each model index.
 };
 
 }  // namespace voxcast::codec
