@@ -21,8 +21,3 @@ target_link_libraries(rate_distortion PRIVATE codec_measurement voxcast_encoder)
 find_library(DRACO_LIBRARY draco REQUIRED)
 add_executable(codec_benchmark main.cpp draco_measurement.cpp voxcast_measurement.cpp)
 target_link_libraries(codec_benchmark PRIVATE codec_measurement ${DRACO_LIBRARY})
-
-foreach(study hidden_surface_study temporal_context_study)
-  add_executable(${study} ${study}.cpp)
-  target_link_libraries(${study} PRIVATE codec_measurement)
-endforeach()
