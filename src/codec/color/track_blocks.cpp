@@ -12,22 +12,21 @@ void TrackBlock::assign_subtree(const NodeTree& source, int block_level, std::ui
     std::copy_n(&children.occupancy[nodes.begin], nodes.size(),
                 tree_[level].children.occupancy.data());
     tree_.count_children(level);
-    tree_.add_children(level);
+    if (level > leaf_level + 1) tree_.add_children(level);
     nodes = children.get_children(nodes);
   }
+  tree_[leaf_level].node_count = nodes.size();
+  tree_[leaf_level].colors.reserve(nodes.size());
 }
 
-void TrackBlock::assign_reference(const TrackReference& track) {
+void TrackBlock::select_reference(const TrackReference& track) {
   const auto get_block_code = [depth = block_level_ - track.level - 1](Position parent) {
     return to_morton_code(get_ancestor(parent, depth));
   };
   const auto parents = std::ranges::equal_range(
       track.positions, to_morton_code(tree_[block_level_].positions[0]), {}, get_block_code);
-  reference_.level = track.level;
-  reference_.positions.assign(parents.begin(), parents.end());
-  reference_.samples.reserve(parents.size());
-  std::copy_n(&track.samples[1 + (parents.begin() - track.positions.begin())], parents.size(),
-              &reference_.samples[1]);
+  const auto begin = static_cast<std::uint32_t>(parents.begin() - track.positions.begin());
+  motion_.reference_parents = {begin, begin + static_cast<std::uint32_t>(parents.size())};
   grid_.assign_blocks(tree_, block_level_);
   motion_.grid = &grid_;
   motion_.vectors.assign(grid_.vertices.size(), Int16x4{});

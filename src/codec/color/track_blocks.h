@@ -24,21 +24,20 @@ constexpr int get_track_block_level(int leaf_level, int cell_level) {
 // The working memory for coding one block.
 class TrackBlock {
  public:
-  // Copies the geometry of the node block_index of block_level, down to leaf_level.
+  // Copies the geometry of the node block_index of block_level, down to leaf_level. The leaves get
+  // no positions, which no track reads.
   void assign_subtree(const NodeTree& source, int block_level, std::uint32_t block_index,
                       int leaf_level);
-  // Selects the leaves of track that lie in this block, as a reference without motion. Requires
-  // is_valid_block_level(block_level, track.level).
-  void assign_reference(const TrackReference& track);
+  // Makes get_motion() a field without motion that reads only this block's leaves of track.
+  // Requires is_valid_block_level(block_level, track.level).
+  void select_reference(const TrackReference& track);
 
   NodeTree& get_tree() { return tree_; }
-  const TrackReference& get_reference() const { return reference_; }
   const MotionField& get_motion() const { return motion_; }
 
  private:
   NodeTree tree_;
   int block_level_ = 0;
-  TrackReference reference_;
   MotionGrid grid_;
   MotionField motion_;
 };

@@ -166,8 +166,8 @@ bool RegionDecoder::decode_blocks(Form form, TrackHeader header, const UnitRefer
     predictor_.assign_geometry(block_.get_tree(), leaf_level, no_cell_colors);
     predictor_.start_track(header);
     if (reference != nullptr) {
-      block_.assign_reference(reference->leaves);
-      predictor_.assign_reference(block_.get_reference(), block_.get_motion());
+      block_.select_reference(reference->leaves);
+      predictor_.assign_reference(reference->leaves, block_.get_motion());
     }
     if (!decode_values(form, payload)) return false;
     for (int level = cell_level_; level >= leaf_level; --level) {

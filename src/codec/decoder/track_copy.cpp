@@ -18,6 +18,10 @@ void TrackCopy::assign_levels(const Region& region, int leaf_level) {
   const int block_level = get_track_block_level(leaf_level, cell_level);
   const std::span<const Position> blocks = tree[block_level].get_positions();
   blocks_.assign(blocks.begin(), blocks.end());
+  std::size_t color_count = 0;
+  for (int level = cell_level; level >= leaf_level; --level) color_count += tree[level].node_count;
+  // The growth of insert() could double the capacity. A slice at rest hardly changes its size.
+  if (colors_.capacity() < color_count) colors_.reserve(color_count + color_count / 32);
   for (int level = cell_level; level >= leaf_level; --level) {
     const TreeLevel& nodes = tree[level];
     for (std::uint32_t block = 0; block <= blocks.size(); ++block)

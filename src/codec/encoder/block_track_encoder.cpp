@@ -75,10 +75,8 @@ Bytes BlockTrackEncoder::encode_block(int leaf_level, std::span<const ColorVecto
   // TrackEncoder writes a fast form only to a payload that is not empty.
   const std::size_t prefix_size = task.output.fast_payload.empty() ? 0 : 1;
   EncodedSlice forms{.fast_payload = Bytes(prefix_size)};
-  if (task.reference != nullptr) block_.assign_reference(*task.reference);
-  track_encoder.encode_values(task.header,
-                              task.reference != nullptr ? &block_.get_reference() : nullptr,
-                              block_.get_motion(), forms);
+  if (task.reference != nullptr) block_.select_reference(*task.reference);
+  track_encoder.encode_values(task.header, task.reference, block_.get_motion(), forms);
   block.key_payload = std::move(forms.key_payload);
   block.fast_payload.assign(forms.fast_payload.begin() + prefix_size, forms.fast_payload.end());
   const ColorVector* decoded_colors = block_.get_tree()[leaf_level].colors.data();

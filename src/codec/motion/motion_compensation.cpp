@@ -251,9 +251,6 @@ void predict_leaf_colors(const NodeTree& tree, const TrackReference& reference,
   const TreeLevel& parents = tree[reference.level + 1];
   const std::uint8_t* occupancy = parents.children.occupancy.data();
   const ChildSamples* samples = reference.samples.data();
-  // The previous frame wrote the samples, so they have left the nearer caches.
-  for (std::size_t parent = 0; parent < reference.positions.size(); parent += 2)
-    __builtin_prefetch(samples + parent);
   compute_origins(tree, reference.level + 1, motion, origins);
   std::uint64_t previous_sum = 0x0001'0080'0080'0080;  // Gray.
   for (std::size_t first = 0; first < parents.node_count; first += batch_size) {
@@ -314,7 +311,13 @@ void TrackReference::assign_leaves(const NodeTree& tree, int leaf_level) {
 void MotionCompensator::predict_colors(const NodeTree& tree, const TrackReference& reference,
                                        const MotionField& motion, ColorVector* colors) {
   origins_.reserve(tree[reference.level + 1].node_count);
-  locator_.add_nodes(reference.positions);
+  const NodeRange parents = motion.reference_parents.value_or(
+      NodeRange{0, static_cast<std::uint32_t>(reference.positions.size())});
+  locator_.add_nodes(std::span(reference.positions).subspan(parents.begin, parents.size()),
+                     parents.begin);
+  // The previous frame wrote the samples, so they have left the nearer caches.
+  for (std::size_t parent = parents.begin; parent < parents.end; parent += 2)
+    __builtin_prefetch(&reference.samples[parent]);
   HWY_DYNAMIC_DISPATCH(predict_leaf_colors)(tree, reference, motion, locator_.get_view(),
                                             origins_.data(), colors);
   locator_.remove_nodes();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "codec/entropy/adaptive_coder.h"
@@ -26,6 +27,8 @@ struct MotionField {
 
   const MotionGrid* grid = nullptr;
   std::vector<Int16x4> vectors;  // By vertex, in quarters of a leaf's edge.
+  // If set, only these parents of the reference's leaves count.
+  std::optional<NodeRange> reference_parents = {};
 };
 
 // The limit of each component, which keeps the interpolation within 16 bits.

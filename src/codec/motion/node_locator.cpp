@@ -9,10 +9,10 @@ constexpr std::size_t brick_size = 64, max_brick_count = 1 << 18;
 
 }  // namespace
 
-void NodeLocator::add_nodes(std::span<const Position> positions) {
+void NodeLocator::add_nodes(std::span<const Position> positions, std::uint32_t first_index) {
   bricks_.resize(max_brick_count);
   entries_.resize(std::max(entries_.size(), brick_size));
-  std::uint32_t brick = max_brick_count, node_number = 0, *entries = entries_.data();
+  std::uint32_t brick = max_brick_count, node_number = first_index, *entries = entries_.data();
   for (const Position position : positions) {
     std::uint32_t key = 0;
     for (int axis = 0; axis < 3; ++axis) key += *get_keys(axis, get_coordinate(position, axis));

@@ -11,8 +11,8 @@ namespace voxcast::codec {
 // 256, which bounds the memory; of several nodes at one such position, it finds the last.
 class NodeLocator {
  public:
-  // Call remove_nodes before adding other nodes.
-  void add_nodes(std::span<const Position> positions);
+  // Call remove_nodes before adding other nodes. first_index is the index of the first position.
+  void add_nodes(std::span<const Position> positions, std::uint32_t first_index = 0);
   void remove_nodes();
 
   // A copy of the pointers, which stay in registers.
