@@ -285,9 +285,14 @@ void PlayoutBuffer::update_next_decode_time() {
   const bool lacks_predecessor = 2 * capture_gap > 3 * frame_interval_.get_interval();
   const auto next = pending + 1;
   const bool has_complete_next = next != pending_frames_.end() && next->is_complete();
-  const TimePoint finish_time = pending->is_complete() && !lacks_predecessor
-                                    ? get_decode_end_time(*pending, next != pending_frames_.end())
-                                    : get_latest_display_time(*pending);
+  TimePoint finish_time = get_latest_display_time(*pending);
+  if (pending->is_complete() && !lacks_predecessor) {
+    const Duration interval = frame_interval_.get_interval();
+    finish_time =
+        flash_filter_.should_await_successor(*pending, {next, pending_frames_.end()}, interval)
+            ? get_playout_time(*pending)
+            : get_decode_end_time(*pending, next != pending_frames_.end());
+  }
   next_decode_time_ = finish_time - display_lead_ - predict_decode_duration(*pending);
   if (!pending->is_complete()) {
     // If this frame is hidden too, its successor must be ready by finish_time.

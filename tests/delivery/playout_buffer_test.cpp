@@ -237,6 +237,38 @@ TEST(PlayoutBuffer, HidingAFrameThatWaitedForARepairCausesNoFreeze) {
   }
 }
 
+// Each frame takes 5 ms a layer to decode. The relay cuts frame 90 to its base layer.
+TEST(PlayoutBuffer, AFrameThatTheRelayCutWaitsForItsSuccessorAndIsHidden) {
+  constexpr std::uint8_t layer_count = 5;
+  PlayoutBuffer playout;
+  playout.set_timing(test_start_time.time_since_epoch(), 5ms, 30ms);
+  TimePoint now;
+  int displayed_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    const TimePoint arrival_time(index * test_frame_interval + 60ms);
+    const std::uint8_t sent_count = index == 90 ? 1 : layer_count;
+    for (std::uint8_t layer = 0; layer < sent_count; ++layer) {
+      const FrameUnit unit{.layer_index = layer, .point_count = 1000};
+      playout.add_layer(arrival_time, {.frame_id = {1, get_test_capture_time(index)},
+                                       .layer_index = layer,
+                                       .is_last = layer == sent_count - 1,
+                                       .units = {&unit, 1}});
+    }
+    while (std::max(now, playout.get_next_decode_time()) < arrival_time + test_frame_interval) {
+      now = std::max({now, arrival_time, playout.get_next_decode_time()});
+      const DecodeJob* job = playout.start_decode(now);
+      ASSERT_NE(job, nullptr);
+      const Duration duration = job->frame.units.size() * 5ms;
+      if (index > 80 && job->playout_time < arrival_time + max_frame_age) {
+        EXPECT_EQ(job->frame.units.size(), layer_count) << index;
+        ++displayed_count;
+      }
+      playout.finish_decode(now += duration, true, duration);
+    }
+  }
+  EXPECT_EQ(displayed_count, 18);
+}
+
 // A whole frame takes 40 ms to decode, so the decoder falls behind until frames reach the deadline.
 TEST(PlayoutBuffer, ASlowDecoderNearTheDeadlineFinishesMostFramesInTime) {
   constexpr Duration clock_error = 40ms;

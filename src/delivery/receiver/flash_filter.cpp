@@ -83,6 +83,15 @@ bool FlashFilter::may_be_flash(const PendingFrame& pending, Duration frame_inter
          can_omit_frame(pending.frame.frame_id.capture_time, frame_interval);
 }
 
+bool FlashFilter::should_await_successor(const PendingFrame& pending,
+                                         std::span<const PendingFrame> later_frames,
+                                         Duration frame_interval) const {
+  const auto complete_count = std::ranges::count_if(later_frames, &PendingFrame::is_complete);
+  return complete_count < max_omitted_run_length && may_be_flash(pending, frame_interval) &&
+         std::ranges::none_of(
+             later_frames, [&](const PendingFrame& later) { return is_whole(later); });
+}
+
 bool FlashFilter::should_hide_frame(const FrameUnits& frame, std::span<const SliceHint> hints,
                                     std::span<const PendingFrame> later_frames,
                                     Duration frame_interval, bool is_expiring,

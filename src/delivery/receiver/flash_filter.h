@@ -15,6 +15,10 @@ class FlashFilter {
   bool can_omit_frame(ClusterTime capture_time, Duration frame_interval) const;
   // True if pending, as it has arrived, would be hidden before a whole frame.
   bool may_be_flash(const PendingFrame& pending, Duration frame_interval) const;
+  // True if pending may be a flash, and the frames that decide this have yet to arrive.
+  bool should_await_successor(const PendingFrame& pending,
+                              std::span<const PendingFrame> later_frames,
+                              Duration frame_interval) const;
   bool is_whole(const PendingFrame& pending) const {
     return pending.is_complete() && !is_coarse(pending.frame, pending.hints, pending.tiles);
   }

@@ -16,6 +16,10 @@ constexpr double missed_frame_rate = 0.03;
 // Among more periods, the highest peak is ignored. A cold start would otherwise set the margin for
 // 17 s.
 constexpr std::size_t min_outlier_period_count = 10;
+// The rare peaks of a jittery link are this many times its median one. Their own quantile needs
+// half a minute of samples, and the frames that miss their deadline meanwhile.
+constexpr int peak_tail_factor = 3;
+constexpr Duration max_predicted_peak = 110ms;
 // Even before the first loss there is time for one repair: a round trip, and this much.
 constexpr Duration repair_overhead = 10ms;
 // A higher delay hardly gives repairs more time, since max_frame_age ends their wait, and a single
@@ -78,8 +82,9 @@ Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
   const std::size_t period_count = peak_latenesses_.size();
   const double outlier_rate = period_count > min_outlier_period_count ? 1.0 / period_count : 0;
   const Duration covered_lateness =
-      std::max(peak_latenesses_.get_quantile(1 - missed_frame_rate - outlier_rate),
-               round_trip_time + repair_overhead);
+      std::max({peak_latenesses_.get_quantile(1 - missed_frame_rate - outlier_rate),
+                std::min(peak_tail_factor * peak_latenesses_.get_quantile(0.5), max_predicted_peak),
+                round_trip_time + repair_overhead});
   const Duration stall_margin =
       stall_margin_factor * std::clamp(relay_jitter_ - max_quiet_relay_jitter, 0us,
                                        max_stall_margin / stall_margin_factor);

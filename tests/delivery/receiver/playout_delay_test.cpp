@@ -56,6 +56,11 @@ TEST_F(PlayoutDelayTest, GrowsAfterAMissedDeadlineOnASteadyLink) {
   EXPECT_GT(add_frames(2s, get_age), initial_delay + 10ms);
 }
 
+TEST_F(PlayoutDelayTest, CoversALargePeakAfterSeeingOnlyManySmallOnes) {
+  const auto get_age = [](int index) { return index % 15 == 7 ? 140ms : 110ms; };
+  EXPECT_GE(add_frames(3s, get_age) + max_playout_lateness, 110ms + 80ms);
+}
+
 TEST_F(PlayoutDelayTest, ForgetsOneEarlyPeakWithinSeconds) {
   add_frames(2s, 110ms);
   ASSERT_GT(add_frames(2s, [](int index) { return index == 0 ? 180ms : 110ms; }), 130ms);
