@@ -99,6 +99,7 @@ class FrameEncoder::Implementation {
     frame.source = &source;
     frame.ladder = ladder_ = ladder;
     frame.plans = plan_ladder(ladder);
+    if (parameters.tile && ladder.is_live) coarsen_tile_cells(frame.plans[0].steps);
     frame.rung_mask = parameters.rung_mask;
     frame.frame_index = frame_index_ += has_reference ? 1 : 2;
     frame.chain = {.reference = base_checksum_};
@@ -119,6 +120,14 @@ class FrameEncoder::Implementation {
     choose_upsampler_model(frame, parameters.source_level == 0);
     frame.header = header_;
     capture_time_ = parameters.capture_time;
+  }
+
+  // Layer 0 has no delta form. That of a large untiled frame has coarse colors to fit its target
+  // size, which no tile reaches. Twice the step saves 5% of the 16 mm rung's bytes in delta form.
+  static void coarsen_tile_cells(TrackHeader& steps) {
+    constexpr int codes_per_octave = 12;
+    for (std::uint8_t* code : {&steps.luma_step_code, &steps.chroma_step_code})
+      *code = std::min(*code + codes_per_octave, max_step_code);
   }
 
   void create_layers(const FrameParameters& parameters, ClusterTime reference_time,
