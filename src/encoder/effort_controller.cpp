@@ -43,6 +43,9 @@ constexpr int last_complete_level = 1, last_fused_level = max_common_effort_leve
 constexpr std::uint32_t min_base_point_count = 400;
 
 constexpr Duration max_overload_duration = 120ms;
+// For how long frames may start while no layer finishes, and the most that one frame counts.
+constexpr Duration layer_timeout = 500ms;
+constexpr Duration max_counted_frame_interval = 50ms;
 // The effort falls by one more level for each of these beyond the limit.
 constexpr Duration excess_delay_per_level = 50ms;
 // Behind a longer backlog, fine layers would be too late for viewers and only lengthen it.
@@ -86,7 +89,7 @@ void EffortController::restore_effort() {
   level_ = min_level_;
   backoffs_.assign(max_level + 1, {});
   pending_frames_.clear();
-  overload_duration_ = {};
+  overload_duration_ = layer_wait_ = {};
   retry_end_time_ = TimePoint::min();
 }
 
@@ -110,6 +113,7 @@ FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame
     if (has_expired) expired_capture_time_ = entry.first;
     return has_expired;
   });
+  check_layer_timeout(now);
   const bool is_base_only =
       frame.is_subsampled || socket_delay + get_pipeline_delay(now) > max_backlog_for_fine_layers;
   const EffortLevel& effort = effort_levels[is_base_only ? max_level : level_];
@@ -124,6 +128,7 @@ FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame
 void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
                                     Duration socket_delay) {
   if (layer.layer_index == 0) base_point_count_ = layer.slices[0].point_count;
+  layer_wait_ = {};
   full_layer_count_ = layer.full_layer_count;
   const ClusterTime capture_time = layer.frame_id.capture_time;
   if (layer.layer_index == 0) check_base_layer_expiry(now, capture_time);
@@ -151,6 +156,16 @@ void EffortController::check_base_layer_expiry(TimePoint now, ClusterTime captur
   if (capture_time > expired_capture_time_) return expiry_start_time_.reset();
   if (!expiry_start_time_) expiry_start_time_ = now;
   if (now - *expiry_start_time_ < max_overload_duration || level_ >= fewest_samples_level) return;
+  lower_effort(now, 0us, max_frame_age);
+  level_ = fewest_samples_level;
+}
+
+// If one base layer takes a second, waiting for two to finish would exceed the 2 s of P3. A stall
+// of the process starts no frames meanwhile, so it counts as one interval.
+void EffortController::check_layer_timeout(TimePoint now) {
+  const TimePoint previous_time = std::exchange(last_start_time_, now);
+  layer_wait_ += now - std::max(previous_time, now - max_counted_frame_interval);
+  if (layer_wait_ < layer_timeout || level_ >= fewest_samples_level) return;
   lower_effort(now, 0us, max_frame_age);
   level_ = fewest_samples_level;
 }

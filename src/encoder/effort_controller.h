@@ -59,6 +59,7 @@ class EffortController {
   };
 
   void check_base_layer_expiry(TimePoint now, ClusterTime capture_time);
+  void check_layer_timeout(TimePoint now);
   void record_delay(TimePoint now, Duration socket_delay, Duration pipeline_delay);
   int choose_lower_level(Duration socket_delay, Duration delay) const;
   void lower_effort(TimePoint now, Duration socket_delay, Duration delay);
@@ -72,6 +73,8 @@ class EffortController {
   ClusterTime expired_capture_time_ =
       ClusterTime::min();                       // Of the last frame that was pending too long.
   std::optional<TimePoint> expiry_start_time_;  // Every base layer since then was of such a frame.
+  Duration layer_wait_{};  // For how long frames have started since the last layer.
+  TimePoint last_start_time_ = TimePoint::min();
   int requested_layer_count_ = max_layer_count;
   int full_layer_count_ = max_layer_count;
   std::uint32_t base_point_count_ = 0;

@@ -67,6 +67,22 @@ TEST_F(EffortControllerTest, IgnoresRepeatedStalls) {
   }
 }
 
+TEST_F(EffortControllerTest, SubsamplesIfNoLayerFinishesForHalfASecond) {
+  for (int index = 0; index < 16; ++index, now_ += frame_interval) {
+    EXPECT_TRUE(index > 12 || has_full_effort()) << index;
+    controller_.start_frame(now_, {.capture_time = ClusterTime(now_.time_since_epoch())},
+                            max_layer_count, 0ms);
+  }
+  EXPECT_EQ(get_max_sample_count(), 4000U);
+}
+
+TEST_F(EffortControllerTest, IgnoresTheFramesThatStartTogetherAfterAStall) {
+  run_frames(300ms, 20ms);
+  now_ += 2s;
+  for (int index = 0; index < 60; ++index) controller_.start_frame(now_, {}, max_layer_count, 0ms);
+  EXPECT_TRUE(has_full_effort());
+}
+
 TEST_F(EffortControllerTest, IgnoresOneSlowFrame) {
   run_slow_frame(400ms);
   run_frames(frame_interval, 60ms);
