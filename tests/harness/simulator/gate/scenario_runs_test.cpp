@@ -147,7 +147,7 @@ const KnownSeed known_seeds[] = {
     {"regression/sold_out_last_relay", 1799482184},
     {"regression/sold_out_starved_failover", 1799482201},
     {"regression/sold_out_starved_failover", 2018},
-    {"marginal/download_near_deadline", 771001, {.min_frame_rate = 0, .max_freeze_ms = 6000}},
+    {"marginal/download_near_deadline", 771001},
     {"marginal/download_near_deadline", 2001},
     {"marginal/shallow_link_near_capacity", 4},
     {"marginal/shallow_link_near_capacity", 6},
