@@ -36,7 +36,7 @@ void SliceWriter::start_frame(const UpsamplingPlan& plan, std::size_t point_budg
   }
   // The buffers circulate among the slices, so each would grow to the largest slice of any frame.
   // A stored slice needs 27 bytes a point, but most are written at once.
-  constexpr std::size_t max_bytes_per_point = 16, min_released_size = 8 << 20;
+  constexpr std::size_t max_bytes_per_point = 8, min_released_size = 4 << 20;
   if (stored_size > std::max(max_bytes_per_point * point_budget, min_released_size)) trees_.clear();
   slices_.assign(plan.get_slice_count(), {});
   free_trees_.clear();
