@@ -76,7 +76,8 @@ Each bug's cause and fix has an entry in [bugs/](bugs/README.md).
 | [tile-planning](tile-planning.md) | Who plans tiles, how many, saturated and cold tiles, spares against hot standbys |
 | [tile-time-table](tile-time-table.md) | Where the time of a tiled frame goes |
 | [tiles-to-viewers](tiles-to-viewers.md) | One selector for all tiles, tile blocks, late tiles, and scoring them |
-| [repeated-cells](repeated-cells.md) | The temporal filter, geometry deltas and repeated slices |
+| [unbuilt-decoder-designs](unbuilt-decoder-designs.md) | A temporal context for geometry, skipping hidden surface, and decoding on arrival: measured, not built |
+| [repeated-cells](repeated-cells.md) | The temporal filter, geometry deltas, repeated slices and block tracks |
 | [keeping-the-set](keeping-the-set.md) | The set in `stage calibrate --empty` |
 | [encoder-overlap](encoder-overlap.md) | Binning images on arrival, and their stalls in TCP |
 | [slices-in-the-codec](slices-in-the-codec.md) | Bitstream version 3 in the product: bytes, seams, real heads, latency and memory |

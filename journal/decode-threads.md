@@ -48,6 +48,38 @@ Slices start at layer 2, so the serial part falls to 0.2 ms with warm caches. Th
 I expected 2.6. In a loop without pauses, the fastest frames do take 3.8 ms against 10.6. A real frame follows a pause, in the benchmark that of its encoding. A trace on a shared machine then shows 0.5 to 0.6 ms for the trunk on cold caches, and 0.12 ms
 until the first worker runs. That explains 3.8 ms. The rest is probably the workers' cold caches; it was not traced on the idle machine.
 
+### Cold caches, and the cores' placement
+A trace of each slice on a shared machine showed that a thread's first slice takes 0.45 ms longer than a later one of its size, and that the workers' buffers changed threads between passes. I built two groups of remedies.
+
+**Warm caches (kept).** A thread keeps its worker index. It reads the trained tables in order before it looks them up at random, and the workers wake and do so during the trunk. On the shared machine, the 20th percentile fell from 3.9 to 3.2 ms, and the trunk's
+from 0.35 to 0.27 including the reading. The idle machine did not confirm that. Six alternating runs, in ms:
+
+| | Runs | Median |
+|---|---|---|
+| One thread, before | 9.51 to 9.99 | 9.71 |
+| One thread | 9.38 to 10.36 | 9.51 |
+| Three threads, before | 3.83, 4.27, 4.43, 4.46, 4.68, 6.04 | 4.45 |
+| **Three threads** | 3.75, 3.76, 4.38, 4.45, 4.52, 4.59 | **4.42** |
+| Without fixed worker indices | 3.78, 4.15, 4.44, 4.52, 4.70, 5.86 | 4.48 |
+| Without reading the tables | 3.85, 4.05, 4.44, 4.60, 4.64, 7.07 | 4.52 |
+| Without the early wake-up | 4.29, 4.47, 4.60, 4.65, 4.83, 6.25 | 4.63 |
+
+The median is 2.15 times one thread, so **2.2 is still missed**. Prefetching a worker's tree, or decoding the base layer a second time on it, gained nothing more on the shared machine.
+
+A process takes either about 3.8 ms (2.5 times) or about 4.5, and with two threads 5.4 or 6.4. The likely cause is which cores it gets. A cache line moves between two virtual cores of the shared machine in either 60 to 80 ns or 200 to 240, as between
+cores with one L3 cache or two; the guest reports a single L3 cache. Pinned to three cores of which two were near, a frame took 5.08, 5.13, 6.61 and 5.56 ms, and on three distant ones 5.86, 5.86, 7.98 and 4.45. No three near cores were free. A headset's cores share one cache.
+
+**Less traffic between caches (not kept).** Variants alternating in one process, on cores of two L3 caches; the median ratio of 58 and 38 pairs of frames:
+
+| Three threads | Key form | Delta form |
+|---|---|---|
+| Non-temporal stores for the points | 1.00 | 1.07 |
+| For the references | 1.01 | 0.99 |
+| A thread prefers the slices that it had in the previous frame | 1.01 | 1.04 |
+| All three | 0.99 | 0.99 |
+
+So the loss is not in the output or the references, and I did not find where it is.
+
 ## Rungs without slices
 I expected these to be too quick to matter. They take 7.4 ms, since they are upsampled to as many points as the top rung. Had only
 slices gained, a viewer whose link dropped would have planned its upsampling with a decoding rate that was twice too high.

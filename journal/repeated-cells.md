@@ -46,14 +46,43 @@ ratio to the key form's in the same run. Before, a live encoder wrote no delta f
 | Against before | 0.42; **0.73** | 0.43; 0.50 |
 
 One run of the same command with `aa46e196` on an idle machine of 32 cores gave 152 KB and 29.7 ms for the live delta form, and 367 KB and 45.5 ms for the key form: 0.42 of the bytes and **0.65** of the time.
-The time still misses the aim. Geometry is 59 KB of the delta form.
+The time still missed the aim. Geometry is 59 KB of the delta form.
 
 The live encoder's CPU time also fell, from about 246 to 158 ms a frame, since it reuses the units of unchanged slices.
 
 **What limits the time.** The performers are 40% of the cells and cost what they did. Of the set's slices, over a third have a few changed cells, from outliers or a performer's shadow, and then decode
 their colors in full. With all of them repeated, the ratio would be about 0.55.
 
-**Not built:** the previous frame as context for changed cells. At 4 mm with 2 mm of noise, the occupancy of a moving surface is mostly noise, which a voxelized reference cannot predict; that is an estimate.
+## Block tracks
+A trace of one delta frame on a busy machine, 56 ms: the trunk took 1.2, the performers' slices 37, the 15 repeated slices 5, and seven slices of the set with a few changed cells 13. One changed cell changes the means above it, and so every color of its slice.
+
+A *block track* codes each node of one level as its own tree, so a delta form repeats the unchanged blocks. Besides, a repeated track now takes its reference's buffers instead of copying them, and a slice no longer tests every cell of the frame.
+The machine's speed varied by a factor of two, so these times are relative to slices of the same frame that the change does not affect:
+
+| Block's edge, leaves | Delta form, against the moving slices | Of that: repeated; other slices at rest | Key form, against the heads | Key form, KB |
+|---|---|---|---|---|
+| Before | 1.74 | 0.15; 0.40 | 21.7 | 367.1 |
+| 32 | 1.53 | 0.12; 0.19 | 23.2 | 391.6 |
+| 64 | 1.52 | 0.12; 0.20 | 23.2 | 376.5 |
+| **128** | 1.55 | 0.11; 0.25 | 22.4 | 370.1 |
+
+The smallest blocks gain little more, and cost the key form. Tracks of under 16,000 leaves stay one tree.
+
+On the idle machine, three runs in ms. The first row is `93f7fba0` with this measurement added; it writes no delta form, so both of its columns decode key forms. All three programs slowed in the delta form of the third run.
+
+| | Delta form | Key form | KB: delta, key |
+|---|---|---|---|
+| Version 2 | 41.6, 43.7, 67.6 | 42.3, 42.0, 42.7 | 362, 362 |
+| Version 3, before | 30.1, 30.5, 59.7 | 45.1, 45.6, 45.1 | 152, 367 |
+| With block tracks (`e239e222`) | 25.2, 26.1, 35.2 | 45.8, 46.4, 46.1 | 152, 370 |
+
+That is 0.42 of the bytes, and **0.61, 0.60** and 0.52 of version 2's time: at the aim, without a margin. The 0.65 above was against version 3's own key form, which is 7% slower than version 2's on this scene, and now 9%; by that measure the time is 0.55 and 0.56.
+The performers' slices and heads are now three quarters of the time, so 0.4 needs faster kernels. About 2% is left in the references of tracks that no delta form follows, and as much in the surroundings of geometry deltas.
+
+**Memory.** A block's tree added 3 MiB to the peak of six threads, in a test with 1.5 million voxels at rest and 546,000 decoded points: 78 to 81. `SliceWriter` now releases its buffers at half the size, which gives 41, 57 and 76 MiB
+for one, three and six threads, against 40, 59 and 78 before.
+
+**Not built:** the previous frame as [context for changed cells](unbuilt-decoder-designs.md#the-previous-frame-as-context-for-geometry).
 A change of light also still replaces a block's geometry, although only its colors change.
 
 ## Two still recordings
