@@ -66,7 +66,7 @@ from 0.35 to 0.27 including the reading. The idle machine did not confirm that. 
 
 The median is 2.15 times one thread, so **2.2 is still missed**. Prefetching a worker's tree, or decoding the base layer a second time on it, gained nothing more on the shared machine.
 
-A process takes either about 3.8 ms (2.5 times) or about 4.5, and with two threads 5.4 or 6.4. The likely cause is which cores it gets. A cache line moves between two virtual cores of the shared machine in either 60 to 80 ns or 200 to 240, as between
+A process takes either about 3.8 ms (2.5 times) or about 4.5, and with two threads 5.4 or 6.4. One candidate is which cores it gets. A cache line moves between two virtual cores of the shared machine in either 60 to 80 ns or 200 to 240, as between
 cores with one L3 cache or two; the guest reports a single L3 cache. Pinned to three cores of which two were near, a frame took 5.08, 5.13, 6.61 and 5.56 ms, and on three distant ones 5.86, 5.86, 7.98 and 4.45. No three near cores were free. A headset's cores share one cache.
 
 **Less traffic between caches (not kept).** Variants alternating in one process, on cores of two L3 caches; the median ratio of 58 and 38 pairs of frames:
@@ -78,7 +78,8 @@ cores with one L3 cache or two; the guest reports a single L3 cache. Pinned to t
 | A thread prefers the slices that it had in the previous frame | 1.01 | 1.04 |
 | All three | 0.99 | 0.99 |
 
-So the loss is not in the output or the references, and I did not find where it is.
+So the loss is not in the output or the references. A profile of 480 frames on three distant cores of the shared machine (13.8 and 6.5 ms) casts doubt on placement as the only cause: the decoder's own work grew by only about 10%, spread over
+all kernels, which would allow 2.5 times. The threads polled for 2.0 ms a frame, and were off their cores for about 1 ms each. The next step is a trace of the workers' start and end times on the idle machine, in a slow process and in a fast one.
 
 ## Rungs without slices
 I expected these to be too quick to matter. They take 7.4 ms, since they are upsampled to as many points as the top rung. Had only
