@@ -69,6 +69,10 @@ void AdmissionTracker::handle_admission(TimePoint now, const JoinResponse& respo
   clear_refusal();
 }
 
+void AdmissionTracker::handle_primary_frame() {
+  if (std::exchange(refusal_count_, 0) > 0) set_last_refusal(std::nullopt);
+}
+
 bool AdmissionTracker::correct_request(JoinResult result) {
   const bool is_switching = !admitted_stage_.empty() && stage_ != admitted_stage_;
   if (is_switching &&

@@ -27,6 +27,8 @@ class AdmissionTracker {
   // Does nothing during an attempt.
   void start_attempt(TimePoint now);
   void handle_admission(TimePoint now, const JoinResponse& response);
+  // Forgets the refusals of other relays during a stall that has ended.
+  void handle_primary_frame();
   // Returns to the previous stage if result refuses a stage switch. Returns false otherwise.
   bool correct_request(JoinResult result);
   // Takes the refusal of a request for media, while no other relay sends any.

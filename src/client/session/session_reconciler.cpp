@@ -13,6 +13,9 @@ constexpr Duration overlap_duration = 1s;
 // A relay without viewers has no frames until its subscription starts.
 constexpr Duration min_source_loss_duration = 300ms;
 constexpr Duration failed_move_backoff = 10s;
+// Ending an attempt closes the primary, which gives up its reservation. A primary that has been
+// silent for less than this may only be stalled.
+constexpr Duration max_primary_stall = 2s;
 
 }  // namespace
 
@@ -218,6 +221,7 @@ void SessionReconciler::close_sessions() {
 }
 
 void SessionReconciler::handle_frame(TimePoint now, const RelaySession& session) {
+  if (session.get_state() == Primary) admission_.handle_primary_frame();
   if (session.get_state() != Primary ||
       ranker_.add_primary_frame(now, session.get_newest_capture_time())) {
     reconcile_sessions(now);
@@ -266,7 +270,9 @@ void SessionReconciler::handle_refusal(TimePoint now, RelaySession& session,
   const bool was_standby = session.get_state() == Standby;
   session.cancel_request(now + get_retry_delay(response));
   // Another relay may have admitted the viewer, and ending the attempt would give that seat up.
-  const bool awaits_other_relay = has_live_session(now, Trial);
+  const bool awaits_other_relay =
+      has_live_session(now, Trial) ||
+      (get_primary() && get_primary()->get_detector().get_receive_time() > now - max_primary_stall);
   if (was_standby || has_other_primary ||
       (awaits_other_relay && !is_permanent_refusal(response.result)))
     return;

@@ -100,6 +100,33 @@ TEST(AdmissionTest, CountsAnEvictionWhenEveryRelayRefusesAnAdmittedViewer) {
   EXPECT_EQ(cluster.client->get_statistics().eviction_count, 1U);
 }
 
+void check_stalls_among_full_relays(int relay_count, Duration stall_duration) {
+  FakeCluster cluster(relay_count, 0);
+  cluster.start_viewer();
+  cluster.run_for(1s);
+  FakeRelay& primary = cluster.get_primary_relay();
+  for (FakeRelay& relay : cluster.relays) {
+    if (&relay != &primary) relay.join_result = JoinResult::Full;
+  }
+  for (int stall = 0; stall < 12; ++stall) {
+    primary.is_silent = true;
+    cluster.run_for(stall_duration);
+    primary.is_silent = false;
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.client->get_statistics().eviction_count, 0U) << stall;
+  }
+  EXPECT_EQ(cluster.client->get_state(), ViewerState::Playing);
+  EXPECT_EQ(cluster.client->get_last_error(), "");
+}
+
+TEST(AdmissionTest, RefusalsDuringSeparateStallsOfThePrimaryDoNotAddUpToAnEviction) {
+  check_stalls_among_full_relays(2, 2700ms);
+}
+
+TEST(AdmissionTest, ManyRefusalsDuringAStallOfThePrimaryAreNoEviction) {
+  check_stalls_among_full_relays(30, 1800ms);
+}
+
 TEST(AdmissionTest, KeepsItsSessionWithAStartingRelay) {
   FakeCluster cluster(1, 0);
   cluster.relays[0].join_result = JoinResult::Unavailable;
