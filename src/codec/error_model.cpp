@@ -28,7 +28,8 @@ RungErrors predict_rung_errors(const RungDescription& rung, const LumaVariances&
   const auto get_variance = [&](int level) -> double {
     return variances[std::min<std::size_t>(level, variances.size() - 1)];
   };
-  // A level's coefficients lose their energy or a share of the squared step, whichever is less.
+  // Each level's quantization error approaches the lesser of its coefficients' energy and max_loss,
+  // a fraction of the squared step.
   double quantization_error = 0, max_loss = 0.75 * rung.luma_step * rung.luma_step / 8;
   for (int level = rung.color_level; level < rung.color_level + 3; ++level, max_loss /= 4) {
     const double energy = std::max(get_variance(level + 1) - get_variance(level), 0.0);

@@ -71,7 +71,7 @@ int read_luma_step_code(const EncodedLayer& layer) {
 }
 
 std::array<RungErrors, max_layer_count> estimate_errors(std::span<const SharedLayer> layers) {
-  // The roles of bitstream version 1 have no levels. Its base layer counts as this one.
+  // Bitstream version 1 stores no node_level, so its base layer is assumed to have this one.
   constexpr int version1_base_level = 4;
   const bool has_levels = layers[0]->role.node_level > 0;
   std::array<RungErrors, max_layer_count> errors;

@@ -63,7 +63,8 @@ LevelNodes GeometryDeltaStream::split_nodes(Region& region, int level) {
   }
   add_changed_nodes(positions.size());
   changed_occupancy_.reserve(changed_positions_.size());
-  // Predicting the region's surroundings takes longer than a few nodes gain from them.
+  // With fewer changed nodes, the region's surroundings are omitted: they would cost more time than
+  // they save in bytes.
   constexpr std::size_t min_changed_count = 512;
   if (changed_positions_.size() >= min_changed_count) {
     const std::span<const Position> outer = region.get_level_nodes(level).surroundings;

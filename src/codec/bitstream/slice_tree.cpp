@@ -3,7 +3,7 @@
 namespace voxcast::codec {
 namespace {
 
-// Of 3 * coordinate + axis.
+// Returns the largest cut code. A cut is coded as 3 * coordinate + axis.
 int get_max_cut_code(int cell_level) { return 3 * (max_grid_extent >> cell_level) + 2; }
 
 struct TreeReader {

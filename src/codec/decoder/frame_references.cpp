@@ -17,7 +17,8 @@ void FrameReferences::start_frame(std::span<const FrameUnit> units) {
       copy.clear_levels();
     }
   }
-  // A slice's highest unit has the first entry, whose buffers are therefore the largest.
+  // Units are assigned from the highest layer down, so a slice's first entry has its largest
+  // buffers.
   for (auto unit = units.rbegin(); unit != units.rend() && unit->layer_index > 0; ++unit) {
     std::vector<Entry>& entries = entries_by_slice_[unit->slice_index];
     const auto unused = std::ranges::find(entries, 0, &Entry::layer_index);
@@ -30,10 +31,11 @@ void FrameReferences::start_frame(std::span<const FrameUnit> units) {
   release_buffers();
 }
 
-// As the viewer moves, every slice would keep the buffers of its highest rung.
+// Frees oversized buffers. Otherwise, as the viewer moves, every slice would keep the buffers of
+// the highest rung that it ever had.
 void FrameReferences::release_buffers() {
   constexpr std::size_t max_excess_size = 1 << 20;
-  // A copy is as large as the samples.
+  // expected_size applies to both the samples and their copy.
   const auto count_excess_bytes = [](const Entry& entry) {
     const std::size_t size =
         std::max(entry.reference.leaves.samples.count_bytes(), entry.reference.copy.count_bytes());

@@ -34,8 +34,8 @@ void SliceWriter::start_frame(const UpsamplingPlan& plan, std::size_t point_budg
     for (int level = 0; level <= max_level; ++level)
       stored_size += tree[level].positions.count_bytes() + tree[level].colors.count_bytes();
   }
-  // The buffers circulate among the slices, so each would grow to the largest slice of any frame.
-  // A stored slice needs 27 bytes a point, but most are written at once.
+  // The trees are reused by different slices, so each would grow to the largest slice of any frame.
+  // A stored slice needs 27 bytes a point, but most slices are written without being stored.
   constexpr std::size_t max_bytes_per_point = 8, min_released_size = 4 << 20;
   if (stored_size > std::max(max_bytes_per_point * point_budget, min_released_size)) trees_.clear();
   slices_.assign(plan.get_slice_count(), {});

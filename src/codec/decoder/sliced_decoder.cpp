@@ -146,8 +146,9 @@ class SlicedDecoder : public VersionDecoder {
     std::iota(order_.begin(), order_.end(), 0);
   }
 
-  // Every part computes the same result. A slice with a delta form stays with its reference. The
-  // others go, by falling cost, to the part with the least.
+  // Assigns slices to parts deterministically, since every part runs this by itself. A slice with a
+  // delta form stays in the part that has its reference. The others go, in descending order of
+  // cost, to the part with the least total cost.
   void assign_parts(int part_count) {
     for (int index = 0; index < plan_.get_slice_count(); ++index)
       tasks_[index].cost += cost_per_upsampled_point * plan_.estimate_point_count(index);
@@ -169,7 +170,8 @@ class SlicedDecoder : public VersionDecoder {
 
   // A thread decodes and writes one slice at a time, so that its levels stay in the cache.
   Status decode_slices(const Executor& executor) {
-    // Those with known offsets start by falling cost, so that the threads finish close together.
+    // The slices with known output offsets start in descending order of cost, so that the threads
+    // finish close together.
     std::ranges::sort(std::span(order_).first(writer_.count_allocated_slices()), std::greater(),
                       [&](int index) { return tasks_[index].cost; });
     statuses_.assign(tasks_.size(), {});

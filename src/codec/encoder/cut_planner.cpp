@@ -204,11 +204,13 @@ CutPlanner::Cut CutPlanner::find_cheapest_cut(std::span<const Cell> cells,
                     crossing_counts[plane] / std::sqrt(part_size);
       cost += extra_box_cost *
               (count_parts(lower_count) + count_parts(cells.size() - lower_count) - part_count);
-      // Otherwise a sliver would be cheaper than a necessary cut through a body.
+      // Penalizes a very small part, which would otherwise be cheaper than a necessary cut through
+      // a body.
       cost += std::max(part_size / std::min(lower_count, cells.size() - lower_count) - 2, 0.0);
       // A cut in the middle of a gap stays clear of moving bodies for longest.
       cost += proximity_cost / (1 + measure_clearance(layer_counts, plane));
-      // A box that has outgrown the limit has no cut to keep.
+      // Dividing a previous box is free if it holds nearly all cells, since it must be divided
+      // anyway.
       if (std::ranges::max(previous_counts) < 0.9 * cells.size())
         cost += division_cost * divided_count / part_size;
       if (crosses_head({axis, minimums[axis] + plane}, heads)) cost += head_cut_cost;

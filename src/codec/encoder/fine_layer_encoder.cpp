@@ -45,7 +45,7 @@ void FineLayerEncoder::encode_layers(FrameState& frame, const ParallelFor& paral
 
   slice_tasks_.clear();
   for (int index = 0; index < box_count; ++index) slice_tasks_.push_back(plan_slice(index));
-  // A cost is in cells of a whole slice.
+  // A task's cost is the number of cells that a whole slice encodes in the same time.
   const double cell_count = frame.get_cells().size();
   std::vector<Task> tasks = {{cell_count / 40, [&] { planner_.plan_next_frame(frame); }},
                              {cell_count / 200, [&] { encode_trunk(); }}};
@@ -64,7 +64,7 @@ void FineLayerEncoder::encode_layers(FrameState& frame, const ParallelFor& paral
       summaries_, static_cast<int>(frame.layers.size()), frame.header.grid.voxel_size);
 }
 
-// The most costly start first, whichever indices parallel_for starts with.
+// Starts the tasks in descending order of cost, whatever order parallel_for uses for its indices.
 void FineLayerEncoder::run_tasks(std::vector<Task> tasks, const ParallelFor& parallel_for) {
   std::ranges::stable_sort(tasks, std::greater(), &Task::cost);
   std::atomic<std::size_t> next_index = 0;
@@ -107,7 +107,8 @@ void FineLayerEncoder::add_group_tasks(const ParallelFor& parallel_for, std::vec
                               }});
     for (const std::span<const UnitTask> units : groups) {
       const LayerRole& role = units.front().plan->role;
-      // A track on the voxels takes about a quarter of a slice, and their geometry half of that.
+      // A track at the voxel level takes about a quarter of a slice's time, and the geometry of
+      // that level an eighth. Each coarser level takes a quarter as long.
       const double share =
           std::ldexp(role.kind == LayerKind::Geometry ? 0.125 : 0.25, -2 * role.node_level);
       tasks.push_back({cell_count * share * static_cast<double>(units.size()), [=, this, &task] {

@@ -122,8 +122,9 @@ class FrameEncoder::Implementation {
     capture_time_ = parameters.capture_time;
   }
 
-  // Layer 0 has no delta form. That of a large untiled frame has coarse colors to fit its target
-  // size, which no tile reaches. Twice the step saves 5% of the 16 mm rung's bytes in delta form.
+  // Doubles the quantizer steps of a tile's layer 0, which has no delta form. An untiled large
+  // frame gets coarse colors there from its target size, which a tile never reaches. This saves 5%
+  // of the 16 mm rung's bytes in delta form.
   static void coarsen_tile_cells(TrackHeader& steps) {
     constexpr int codes_per_octave = 12;
     for (std::uint8_t* code : {&steps.luma_step_code, &steps.chroma_step_code})

@@ -131,15 +131,16 @@ FormPlan plan_forms(const LadderParameters& parameters, std::span<const LayerPla
     const bool is_track = layer.role.kind == LayerKind::ColorTrack;
     const std::uint32_t point_count = source.levels[layer.role.node_level].node_count;
     if ((needed_layers >> index & 1) == 0) continue;
-    // Few viewers of a large frame can decode much of its highest track.
+    // False for the highest track, of which few viewers of a large frame can decode much.
     const bool is_popular = layer.exact_level > parameters.cell_level - 4;
-    // The tracks on the trunk have a quarter of the next one's points, and always get delta forms.
+    // The tracks on the trunk do not count toward max_delta_point_count, since they have only a
+    // quarter of the next track's points.
     const bool is_counted = layer.exact_level < parameters.cell_level - 1;
     if (is_track && (is_popular || !parameters.is_large_live_frame) &&
         (delta_point_count += is_counted ? point_count : 0) <= options.max_delta_point_count)
       forms.delta_layers |= 1U << index;
-    // Predicting points takes longer than reading their exact geometry in fast form. A tile passes
-    // the limits on its counts, but the fast forms of its top layers would triple its bytes.
+    // A fast form saves a decoder the prediction of points. is_popular also limits a tile, which is
+    // within the count limits but would triple its bytes with fast forms of its top layers.
     if (options.has_fast_forms && !layer.role.is_predicted &&
         (is_popular || !parameters.is_large_live_frame) && point_count <= max_fast_point_count &&
         source.levels[layer.exact_level + 1].node_count <= max_fast_node_count)

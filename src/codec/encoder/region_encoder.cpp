@@ -121,7 +121,8 @@ void RegionEncoder::encode_geometry(const RegionTask& task, const UnitTask& unit
   history.frame_index = task.frame_index;
 }
 
-// The noise of one frame's sample would make viewers change their rungs.
+// Smooths the variances over frames, since the noise of one frame's sample would make viewers
+// switch rungs.
 void RegionEncoder::update_luma_variances(RegionHistory& history) const {
   constexpr float new_weight = 0.125F;
   const LumaVariances variances = source_.measure_luma_variances();
@@ -161,7 +162,7 @@ bool RegionEncoder::estimate_motion(const RegionTask& task) {
   // With fewer of the finest nodes for each cell, the vectors would cost more than they save.
   constexpr std::uint32_t min_nodes_per_cell = 2;
   const int cell_level = source_.get_region().get_cell_colors().level;
-  // The tracks on the trunk's geometry alone do not pay for a fine field.
+  // The fine motion field is not worth its cost if all tracks use only the trunk's geometry.
   const bool is_fine = task.units.back().plan->exact_level < cell_level - 1;
   const int finest_level = cell_level - (is_fine ? 3 : 1);
   NodeTree& tree = source_.get_tree();
@@ -258,7 +259,8 @@ void RegionEncoder::encode_block_tracks(const RegionTask& task, std::span<const 
         {unit.plan->steps, has_reference ? &track.leaves : nullptr, track.blocks, output});
     if (output.delta_payload.size() >= output.key_payload.size()) output.delta_payload.clear();
   }
-  // A second loop, since colors may be the tree's.
+  // This loop overwrites the tree's colors, which the previous loop may have read, so the two
+  // cannot be merged.
   for (const UnitTask& unit : units) {
     RegionHistory::Unit& track = task.history->units[unit.layer_index];
     copy_decoded_colors(track.blocks, source_.get_tree()[leaf_level]);

@@ -59,7 +59,7 @@ bool SlicePlanner::adopt_cuts(const FrameState& frame) {
   bool is_suitable = true;
   for (const PlannedBox& box : cuts_.boxes) {
     plan_.slices[box.id] = {counts[box.id], box.is_head, box.is_new};
-    // After a scene cut, one slice might hold most of the frame.
+    // The plan is unsuitable if a slice has grown to twice its planned cells, as after a scene cut.
     constexpr std::uint32_t tolerated_count = 64;
     is_suitable &= counts[box.id] <= 2 * box.cell_count + tolerated_count;
   }
@@ -77,7 +77,8 @@ void SlicePlanner::plan_cuts(const FrameState& frame) {
   const int counted_level = frame.header.tile && frame.ladder.is_live ? cell_level_ - 4 : 0;
   const double ideal_count =
       1.0 * frame.source->levels[counted_level].node_count / options_.voxels_per_slice;
-  // The planner rounds its count up. A head counts as half a slice, but adds more than one.
+  // The 0.4 compensates for CutPlanner, which rounds the count up. A head counts as half a slice
+  // toward ideal_count, but as 1.25 toward the limit.
   const auto head_count = static_cast<double>(heads.size());
   const double body_count =
       std::clamp(ideal_count - 0.4 - head_count / 2, 1.0, 44 - 1.25 * head_count);

@@ -70,7 +70,7 @@ void PlaneSweep::start_sweep(const LevelNodes& nodes, Direction direction) {
 
 std::span<const Position> PlaneSweep::select_surroundings(const LevelNodes& nodes, const Box& box) {
   surroundings_.clear();
-  // The surroundings may be a whole level, of which few are near.
+  // The surroundings may be a whole level, so only the positions within box are kept.
   const auto select_range = [this, box](const Position* begin, const Position* end) {
     constexpr std::ptrdiff_t chunk_size = 512;
     for (Position selected[chunk_size]; begin < end;) {
