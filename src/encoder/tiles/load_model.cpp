@@ -20,6 +20,9 @@ constexpr double overhead_voxel_count = 30'000;
 constexpr double default_tile_voxel_count = 180'000;
 // The largest tile's load, with its margin, over the mean load without.
 constexpr double usual_imbalance = 1.15;
+// The tiles' cells, margins included, over the stage's. Any excess, as in a dense crowd, raises the
+// demand. The usual part must not, since more tiles have more margin.
+constexpr double usual_margin_ratio = 1.25;
 // Costs within this ratio of the median are noise.
 constexpr double cost_tolerance = 1.15;
 // A machine that stalls is as late with a smaller tile, so it would otherwise shrink to nothing.
@@ -91,12 +94,16 @@ double LoadModel::get_cell_cost(const NodeName& encoder) const {
 }
 
 LoadModel::Demand LoadModel::compute_demand(const TileList& tiles) const {
-  double speed_sum = 0;
-  for (const TileAssignment& tile : tiles)
-    speed_sum += tile.box ? 1 / get_cell_cost(tile.encoder) : 0;
+  double speed_sum = 0, tile_cell_count = 0;
+  for (const TileAssignment& tile : tiles) {
+    if (!tile.box) continue;
+    speed_sum += 1 / get_cell_cost(tile.encoder);
+    tile_cell_count += count_tile_cells(cells_, cell_level_, *tile.box);
+  }
+  const double cell_count = std::max<double>(cells_.size(), tile_cell_count / usual_margin_ratio);
   const double speed = speed_sum > 0 ? speed_sum / count_boxes(tiles) : 1 / median_cell_cost_;
   const double capacity = std::max(target_duration_s_ * speed - get_overhead_cell_count(), 1.0);
-  Demand demand{.encoder_count = usual_imbalance * cell_weight_ * cells_.size() / capacity};
+  Demand demand{.encoder_count = usual_imbalance * cell_weight_ * cell_count / capacity};
   demand.max_tile_count = std::clamp<std::size_t>(
       std::lround(cell_weight_ * cells_.size() / (min_tile_voxel_count * cells_per_voxel_)), 1,
       max_tile_id);
