@@ -17,6 +17,9 @@ constexpr Duration head_precedence = 2500ms;
 constexpr Duration read_retry_delay = 500ms;
 // A download that takes this long is replaced by a smaller one.
 constexpr Duration max_download_duration = 1500ms;
+// A buffered segment's detail is chosen again once an estimate has risen by this factor, as the
+// first ones do, which come from a head and from a cold decoder.
+constexpr double upgrade_factor = 1.5;
 
 constexpr double link_utilization = 0.8;
 constexpr double decoder_utilization = 0.7;
@@ -66,7 +69,10 @@ void SegmentLoader::load_segments(TimePoint now, const ShowTimeline& timeline,
       continue;
     if (entry.download && now >= entry.download->start_time + download_timeout)
       abandon_download(now, index, entry);
-    if (!entry.is_detail_chosen && download_count < max_concurrent_count)
+    const bool may_gain_detail = !entry.download && count > 0 &&
+                                 (link_rate_ > upgrade_factor * entry.chosen_link_rate ||
+                                  limits.decode_rate > upgrade_factor * entry.chosen_decode_rate);
+    if ((!entry.is_detail_chosen || may_gain_detail) && download_count < max_concurrent_count)
       start_download(now, index, entry, limits);
     if (!entry.download) continue;
     // A second download would only delay the one that playback waits for.
@@ -78,6 +84,8 @@ void SegmentLoader::load_segments(TimePoint now, const ShowTimeline& timeline,
 void SegmentLoader::start_download(TimePoint now, SegmentIndex index, Entry& entry,
                                    const PlaybackLimits& limits) {
   entry.is_detail_chosen = true;
+  entry.chosen_link_rate = link_rate_.value_or(0);
+  entry.chosen_decode_rate = limits.decode_rate;
   const SegmentHead& head = entry.segment->get_head();
   double rate = link_utilization * link_rate_.value_or(0);
   if (limits.bandwidth_mbps > 0) rate = std::min(rate, limits.bandwidth_mbps / 8e-6 / 1.1);

@@ -60,6 +60,7 @@ class SegmentLoader {
     bool is_head_requested = false;
     TimePoint retry_time = TimePoint::min();
     bool is_detail_chosen = false;
+    double chosen_link_rate = 0, chosen_decode_rate = 0;  // The estimates behind that choice.
     bool is_started = false;
     std::optional<Download> download;
   };

@@ -154,6 +154,17 @@ TEST_F(RecordingPlayerTest, ASlowerLinkOrDecoderLowersDetailWithoutAStall) {
   }
 }
 
+TEST_F(RecordingPlayerTest, ASlowFirstDecodeDoesNotLowerTheDetailOfBufferedSeconds) {
+  const double warm_seconds_per_cost = std::exchange(seconds_per_decode_cost, 1e-5);
+  player.seek_to(now, {});
+  while (run_for(1ms).empty()) {
+  }
+  seconds_per_decode_cost = warm_seconds_per_cost;
+  const std::vector<ShownFrame> frames = run_for(4s);
+  for (const ShownFrame& frame : std::span(frames).subspan(test_frames_per_segment))
+    EXPECT_EQ(frame.layer_count, count_full_layers());
+}
+
 TEST_F(RecordingPlayerTest, PlaysThroughAnOutageAndWaitsForALongerOne) {
   player.seek_to(now, {});
   run_for(1s);
