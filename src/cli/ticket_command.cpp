@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include <fmt/format.h>
 #include <boost/algorithm/string.hpp>
 
@@ -49,6 +51,8 @@ std::vector<std::string> split_into_lines(const std::vector<std::string>& argume
     std::string text(remove_byte_order_mark(argument));
     boost::trim_if(text, is_line_break);
     boost::split(lines, text, is_line_break, boost::token_compress_on);
+    const auto is_blank = [](const std::string& line) { return boost::trim_copy(line).empty(); };
+    if (!std::ranges::all_of(lines, is_blank)) std::erase_if(lines, is_blank);
     for (const std::string& line : lines) result.emplace_back(remove_byte_order_mark(line));
   }
   return result;

@@ -160,7 +160,7 @@ def test_relay_refuses_a_public_web_listener_without_tls(new_cluster):
 
 def test_each_line_of_a_saved_list_is_revoked(cluster):
     ticket = cluster.run_command("ticket", "--stage", "main", "--id", "listed-3").stdout
-    result = cluster.run_command("ticket", "revoke", f"\ufefflisted-1\r\n\r\n\ufefflisted 2\r\n{ticket}")
+    result = cluster.run_command("ticket", "revoke", f"\ufefflisted-1\r\n\r\n \t\r\n\ufefflisted 2\r\n{ticket}")
     assert result.stdout.splitlines()[:3] == ['Revoked "listed-1"', 'Revoked "listed 2"', 'Revoked "listed-3"']
     for argument in ["", "listed-5 \n", "listed-5,\n", '"listed-5"']:
         assert cluster.run_command("ticket", "revoke", "listed-4", argument, check=False).returncode == 1
