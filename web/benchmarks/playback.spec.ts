@@ -22,3 +22,35 @@ test("page load and playback", async ({ page }) => {
   console.log(JSON.stringify(report));
   await viewer.checkRecord();
 });
+
+test("seek and return to live", async ({ page }) => {
+  const viewer = new ViewerProbe(page);
+  await viewer.openViewer(process.env.VOXCAST_VIEWER_URL ?? "");
+  const liveFrame = await viewer.waitForFrame(0);
+  await expect(page.getByRole("button", { name: "Pause" })).toBeEnabled();
+  const measureKeyMs = async (key: string, isLive: boolean): Promise<number> => {
+    await page.evaluate(() => (window.displayedFrames = []));
+    const startTimeMs = Date.now();
+    await page.keyboard.press(key);
+    const findFrame = async () =>
+      (await viewer.getFrames()).find(
+        (frame) => frame.captureTimeMs >= liveFrame.captureTimeMs === isLive,
+      );
+    await expect.poll(findFrame, { intervals: [500] }).toBeDefined();
+    return ((await findFrame())?.wallTimeMs ?? NaN) - startTimeMs;
+  };
+  const seekMs = await measureKeyMs("Home", false);
+  console.log(JSON.stringify({ seekMs, goLiveMs: await measureKeyMs("End", true) }));
+});
+
+test("static export", async ({ page }) => {
+  const url = process.env.VOXCAST_EXPORT_URL;
+  test.skip(!url, "VOXCAST_EXPORT_URL is not set");
+  const viewer = new ViewerProbe(page);
+  await viewer.openViewer(url ?? "");
+  const firstFrame = await viewer.waitForFrame(0);
+  const loadTimeMs = await page.evaluate(() => performance.timeOrigin);
+  console.log(
+    JSON.stringify({ exportFirstFrameMs: Math.round(firstFrame.wallTimeMs - loadTimeMs) }),
+  );
+});
