@@ -113,7 +113,7 @@ Each bug's cause and fix has an entry in [bugs/](bugs/README.md).
 | [parity](parity.md) | Repair without a round trip, and redundant audio |
 | [steady-picture](steady-picture.md) | Causes of quality switches, headroom and hidden frames; ablation and count of the tuning numbers |
 | [distant-viewers](distant-viewers.md) | Telling a long path from a queue, the datagram size, and late sound |
-| [dialer](dialer.md) | A bounded sample of relays for each viewer, and a census that finds the relays with frames |
+| [dialer](dialer.md) | A bounded sample of relays, a census of those with frames, the freezes on crowded hosts, and one dialer for all handshakes |
 | [session-model](session-model.md) | One model each for failover and overload, and the ablation of their rules |
 | [viewer-failover](viewer-failover.md) | Distinguishing a failed relay from a congested link |
 | [embeddable-player](embeddable-player.md) | One module that works from any origin |

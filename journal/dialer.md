@@ -1,4 +1,4 @@
-# A sample of relays for each viewer, and a census of the relays without frames
+# How a viewer finds relays: a sample, a census, and one dialer
 
 ## Problem
 
@@ -63,10 +63,58 @@ On real processes (`voxcast loadtest`, the same partition of 58 of 60 relays, 24
 | 3 | 4,165 | 1,270 | 15% | 42% |
 | 4 | 4,245 | 1,370 | 52% | 32% |
 
+## Freezes on crowded hosts
+
+[The runs with 20,000 and 50,000 viewers](full-size-runs.md) had freezes of 26 s, evictions, and viewers that were never admitted. Their reports gave no cause, so a report now has the
+state of each frozen viewer's sessions, once a second.
+
+**The first guess was the relays' stalls, and it was wrong.** With 66 relays stopped for up to 65% of the time, and a third of them lost, the simulator recovered in 880 ms and evicted no one.
+Sorted by host, the real freezes were all or nothing. Nine of the ten hosts on which most viewers froze at once had a load generator that was 53 to 640 ms late, and no evicted viewer was on a valid host.
+
+| Cause | How it was found | Change |
+|---|---|---|
+| A late load generator sent no uplink packet until its socket was empty. Every viewer then searched, which kept the socket full | Real processes, below: handshakes timed out after 5 s without a packet | It reads only what arrived before its tick, and sends meanwhile |
+| An answer over 1 s late did not count as congestion, since a round trip is capped at 500 ms | The same run: 20 handshakes pending at a round trip of over 500 ms | Congestion counts from the answer's arrival |
+| Each brief recovery ended the search, and the next stall started it at full rate: 12 to 30 handshakes a second, indefinitely | In a later run, 400 viewers of one host kept 16 to 32 handshakes pending for 33 s, through the tunnel that fed their relays | The dialer's limits |
+| Refusals during stalls were counted over the whole show. The sixteenth closed the primary | Reading the code. In a test, three stalls of 0.9 s among full relays evicted the viewer | A frame resets the count, and nothing counts in the first 2 s of a stall |
+| A refusal as too far started the search for the viewer's own region only if no other answer was awaited. Distant answers looked overdue, so one always was | `world.toml`'s far regions, simulated; then the same in that later run, for up to 35 s | The search follows from the state, and a refusal measures the round trip |
+| A relay's first list was a uniform sample, and its second redirect named any relay of the world | Reading the code; not measured alone | Top-level regions take turns in the list, and redirects prefer the relay's own |
+
+Which of these caused the first runs' 44 evictions is not known. A relay closes a session after 15 s without feedback, which the first cause allows; no local run had an eviction.
+
+Real processes: 250 viewers on one thread, and 20 relays. Another process takes 60% of that thread's core for 14 s, in bursts like `cpu_stall`'s, and all of it for 1.5 s. The longest freeze of each run, in ms:
+
+| | The old viewer | With the dialer |
+|---|---|---|
+| The old load generator | 13,967; 5,800; 13,233 | 7,011; 5,944; 4,756 (an earlier version, without the budget and the memory of stalls) |
+| The new one | 678; 1,456; 667 | 322; 156 (533 with that earlier version) |
+
+**Most of this gain is the harness's.** A load generator runs its viewers on the packets' timestamps, so its own lateness no longer shows as a freeze, unless it starves the relays of feedback. Such a run is still invalid.
+A viewer's own stop is `viewer_pause`. With five of 0.6 s, relays stopped for 30 to 60% of the time, six pauses of 8 relays and the loss of 6, two valid runs of 150 viewers recovered in 865 and 1,243 ms, without an eviction.
+
+In the simulation of 1,200 mostly distant viewers, who join 200 relays while a third are down, 8 waited 4 s or more, and one of those was never admitted. Now all are admitted in under 2 s.
+
+## The dialer
+
+`Dialer` opens every connection. The search for a relay, the search for frames, hints, retries, regions, standbys, alternatives and redirects pass it a count and filters. It replaced
+their separate loops, their tests for a usable session, and their rules for congestion. [Its limits](../docs/watching.md) came from these attempts:
+
+| Limit | Result |
+|---|---|
+| Only a token bucket, of one handshake in 250 ms while answers are late | The same 4 failures in 240 fresh runs as before. It does not help while no answer arrives |
+| At most 6 pending while media arrives without answers | No effect on a link that delivers in bursts: 54 handshakes in 3 s with and without it, since each burst closed the pending ones |
+| The slow bucket for 1 s after a search that the primary outlasted | The same link: 4 a second instead of 12 to 30 |
+| A budget of 64, which playback refills | It ends the restarts of the search for frames. A total silence of 1 s lifts it, since finding 10 of 200 relays takes about 100 handshakes |
+| Charging the retries of failed relays to that budget | Not built: a long partition would empty it, and a returning relay among nine would then take 9 s to find |
+
+The review's priority queue was not built. The planner calls the dialer in the order of priority, and the two searches keep their own steps: one widens while nothing answers, and the other is bounded because relays do.
+
+On seeds 20271100 to 20271111 of the 18 regression files about sessions, and on 40 generated scenarios, one commit failed 7 of 256 runs with the old viewer and relay lists, and 2 with the new.
+The five were `joins_in_other_regions`. Both versions recover in 2,101 and 2,129 ms on two seeds of `search_fills_stalled_uplink`, whose link is unusable until 2,037 ms after the fault.
+No other row's bad seconds or longest freeze changed by more than 2%.
+
 ## Open
 
 - Relays that are also cut off from each other have no census, and failed relays dilute the candidates. Viewers could report the candidates that did not answer.
-- GATE-1's seeds have at most 18 relays, so the census does not run in them. Their cause is still not traced.
 - The sample has not run on real processes with over 256 relays, nor the census with over 80 relays or in a browser. Frames that return late are tested only on `SourceCensus` itself.
-- **The single dialer was not built.** `ConnectionPlanner` and `SourceSearch` still pace their handshakes separately, and hints are one more path. One queue and token bucket would change the
-  timing of every marginal seed, so it needs the whole gate on fresh seeds.
+- The viewers behind one saturated tunnel or link can still freeze for seconds, as in T24-1. The dialer only keeps them from prolonging it.

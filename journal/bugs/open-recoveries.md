@@ -4,7 +4,7 @@ Generated scenarios found these. `KnownSeeds` has the expected failures, and `So
 
 | Run | Cause | Status |
 |---|---|---|
-| Seeds 8275, 8317 | A spare encoder starts with under 0.01 cores, and needs about 1 s for its first frame | [Partly fixed](starved-spare-encoder.md): 3.0 and 3.1 s instead of 4.7 and 33. Capacity is not the limit: it then carries 21 fps. With 0.016 cores it recovers in 1.9 s |
+| Seeds 8275, 8317 | A spare encoder starts with under 0.01 cores, and needs about 1 s for its first frame | [Fixed](starved-spare-encoder.md): 0.9 and 1.4 s instead of 4.7 and 33 |
 | Seed 910046 | While the near relays are paused, distant viewers have a round trip of 340 ms to the stage. Frames arrive 216 ms old with an error of 170 ms | [No fix exists](one-way-delay.md) (DISTANCE-1) |
 | Seed 771765 | Feedback filled an uplink of 0.3 Mbit/s | Fixed by a limit on the feedback rate |
 | Seed 30508 | A viewer stays on a relay with a tenth of its egress, which delivers most frames. One freeze of 200 ms starts 1.9 s after the fault | [Partly fixed](moves-to-failed-egress.md); it comes and goes with timing |
