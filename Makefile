@@ -53,4 +53,5 @@ gate: build
 	LD_PRELOAD=libtcmalloc_minimal.so.4 \
 	  build/release/bin/voxcast simulate-gate scenarios/regression scenarios/links scenarios/marginal \
 	  tests/promises/scenarios --seed $(GATE_SEED) --generated-count 1000 --file-seeds \
+	  --max-viewer-seconds 25000 \
 	  --baseline scenarios/gate_baseline.json --output build/gate.json --threads $(JOB_COUNT)

@@ -22,6 +22,9 @@ from pathlib import Path
 
 REGION_COUNT = 4
 REPEAT_COUNT = 5
+# One revocation takes less CPU time than the idle rate varies in a window, so a series is averaged.
+REVOCATION_SERIES_COUNT = 20
+REVOCATION_INTERVAL_S = 0.2
 CONTROL_NAMES = ["control-1", "control-2", "control-3"]
 ENCODER_NAMES = ["encoder-1", "encoder-2"]
 
@@ -102,6 +105,18 @@ def measure_action(cluster: Cluster, action: Callable[[], object], window_s: flo
     return duration_s, size, cpu_time_s
 
 
+def measure_revocation_series(cluster: Cluster, window_s: float) -> tuple[float, float, float]:
+    """Returns measure_action's values for one of a series of separate commands."""
+
+    def revoke_series() -> None:
+        for _ in range(REVOCATION_SERIES_COUNT):
+            cluster.revoke_tickets(1)
+            time.sleep(REVOCATION_INTERVAL_S)
+
+    duration_s, size, cpu_time_s = (total / REVOCATION_SERIES_COUNT for total in measure_action(cluster, revoke_series, window_s))
+    return duration_s - REVOCATION_INTERVAL_S, size, cpu_time_s
+
+
 def format_range(values: list[float]) -> str:
     return f"{statistics.median(values):.3g} ({min(values):.3g} to {max(values):.3g})"
 
@@ -131,12 +146,12 @@ def main() -> None:
         actions: dict[str, Callable[[], object]] = {
             "stage hold": lambda: cluster.run_command("stage", "hold", "main"),
             "stage live": lambda: cluster.run_command("stage", "live", "main"),
-            "ticket revoke": lambda: cluster.revoke_tickets(1),
             "a relay joins": lambda: cluster.start_node(names.pop()),
         }
         results: dict[str, list[tuple[float, float, float]]] = {}
         for label in [*actions] * options.repeats:
             results.setdefault(label, []).append(measure_action(cluster, actions[label], options.window))
+        results["ticket revoke"] = [measure_revocation_series(cluster, options.window) for _ in range(options.repeats)]
         results["status"] = [measure_action(cluster, lambda: cluster.run_command("status", check=False), options.window)]
         for label, samples in results.items():
             durations_s, sizes, cpu_times_s = zip(*samples)

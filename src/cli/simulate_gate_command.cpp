@@ -70,6 +70,10 @@ CommandRunner add_simulate_gate_command(CLI::App& command) {
   command.add_option("--scale", options->scale_name, "Scale of the files that have several");
   command.add_option("--seed-count", options->seed_count, "Seeds for each file")
       ->check(CLI::Range(0, max_run_count));
+  command
+      .add_option("--max-viewer-seconds", options->max_viewer_seconds,
+                  "Run a large file on fewer seeds, at least 5, to stay within this sum")
+      ->check(CLI::PositiveNumber);
   command.add_option("--generated-count", options->generated_count, "Generated scenarios to add")
       ->check(CLI::Range(0, max_run_count));
   command.add_flag("--file-seeds", options->runs_file_seeds, "Also run each file on its own seed");

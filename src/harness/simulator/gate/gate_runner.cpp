@@ -47,7 +47,10 @@ std::vector<GateRun> list_runs(const NamedScenarios& files, const GateOptions& o
     if (options.runs_file_seeds) runs.push_back({&file, file.second.seed, false});
   }
   for (std::uint64_t index = 0; index < options.seed_count; ++index) {
-    for (const auto& file : files) runs.push_back({&file, options.first_seed + index});
+    for (const auto& file : files) {
+      if (index < count_gate_seeds(file.second, options))
+        runs.push_back({&file, options.first_seed + index});
+    }
   }
   for (std::uint64_t index = 0; index < options.generated_count; ++index) {
     runs.push_back({nullptr, options.first_seed + index});
@@ -84,6 +87,16 @@ std::vector<std::string> list_scenario_files(const std::vector<std::string>& pat
 
 bool is_trace_error(const Error& error) {
   return error.message.find("downlink_trace") != std::string::npos;
+}
+
+std::uint32_t count_gate_seeds(const Scenario& scenario, const GateOptions& options) {
+  constexpr double min_seed_count = 5;  // Enough for a confidence interval.
+  const auto entry = scenario.scales.find(select_scale_name(scenario, options.scale_name));
+  if (!options.max_viewer_seconds || entry == scenario.scales.end()) return options.seed_count;
+  const ScaleSpec& scale = entry->second;
+  const double viewer_seconds = scenario.duration_s * scale.cycle_count * scale.viewer_count;
+  return static_cast<std::uint32_t>(std::min<double>(
+      options.seed_count, std::max(min_seed_count, *options.max_viewer_seconds / viewer_seconds)));
 }
 
 Result<GateResult> run_gate(const GateOptions& options) {

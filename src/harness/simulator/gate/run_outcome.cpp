@@ -91,10 +91,13 @@ RunOutcome evaluate_outcome(const RunContext& context) {
 
 }  // namespace
 
+const std::string& select_scale_name(const Scenario& scenario, const std::string& scale_name) {
+  return scenario.scales.size() == 1 ? scenario.scales.begin()->first : scale_name;
+}
+
 Result<RunOutcome> simulate_outcome(const Scenario& scenario, const std::string& scale_name,
                                     ContentSampleCache& cache) {
-  const Result<Plan> plan = make_plan(
-      scenario, scenario.scales.size() == 1 ? scenario.scales.begin()->first : scale_name);
+  const Result<Plan> plan = make_plan(scenario, select_scale_name(scenario, scale_name));
   VOXCAST_RETURN_IF_ERROR(plan);
   return tbb::task_arena(1).execute([&]() -> Result<RunOutcome> {
     const Result<ContentCatalog> catalog =

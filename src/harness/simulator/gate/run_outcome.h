@@ -30,8 +30,11 @@ struct RunOutcome {
   std::map<std::string, MeasureValues> groups;  // By cohort name; "" for all viewers.
 };
 
-// Simulates scenario on the calling thread, with one content sample for each kind of scene segment.
-// scale_name is ignored if the scenario has one scale.
+// Returns scale_name, unless the scenario has only one scale.
+const std::string& select_scale_name(const Scenario& scenario, const std::string& scale_name);
+
+// Simulates scenario at select_scale_name() on the calling thread, with one content sample for each
+// kind of scene segment.
 Result<RunOutcome> simulate_outcome(const Scenario& scenario, const std::string& scale_name,
                                     ContentSampleCache& cache);
 

@@ -42,6 +42,17 @@ TEST(Gate, RejectsAMissingFileAndAnEmptySelection) {
   EXPECT_FALSE(run_gate({}));
 }
 
+TEST(Gate, ALargeFileGetsFewerSeedsWithinTheViewerSeconds) {
+  Scenario scenario;
+  scenario.duration_s = 10;
+  scenario.scales["only"] = {.cycle_count = 2, .viewer_count = 100};
+  EXPECT_EQ(count_gate_seeds(scenario, {.seed_count = 50}), 50);
+  EXPECT_EQ(count_gate_seeds(scenario, {.seed_count = 50, .max_viewer_seconds = 1e6}), 50);
+  EXPECT_EQ(count_gate_seeds(scenario, {.seed_count = 50, .max_viewer_seconds = 25'000}), 12);
+  EXPECT_EQ(count_gate_seeds(scenario, {.seed_count = 50, .max_viewer_seconds = 100}), 5);
+  EXPECT_EQ(count_gate_seeds(scenario, {.seed_count = 2, .max_viewer_seconds = 100}), 2);
+}
+
 TEST(Gate, SlowSharedLinksAreNoWorseThanTheBaseline) {
   const Result<GateSummary> baseline =
       load_gate_summary(scenario_directory + "/gate_baseline.json");
