@@ -48,6 +48,7 @@ constexpr Duration layer_timeout = 500ms;
 constexpr Duration max_counted_frame_interval = 50ms;
 // The effort falls by one more level for each of these beyond the limit.
 constexpr Duration excess_delay_per_level = 50ms;
+constexpr Duration max_backlog_for_top_layers = 90ms;
 // Behind a longer backlog, fine layers would be too late for viewers and only lengthen it.
 constexpr Duration max_backlog_for_fine_layers = 180ms;
 
@@ -125,6 +126,17 @@ FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame
   return {frame.capture_time, layer_limit, is_restricted() ? is_overloaded() : level_ > 0};
 }
 
+int EffortController::reduce_delayed_frame(TimePoint now, Duration socket_delay,
+                                           FrameParameters& parameters) const {
+  if (parameters.layer_limit == 1 ||
+      socket_delay + get_pipeline_delay(now) <= max_backlog_for_top_layers)
+    return level_;
+  parameters.layer_limit =
+      std::min(parameters.layer_limit, effort_levels[last_fused_level].layer_limit);
+  parameters.key_only = true;
+  return level_ == 0 ? 0 : std::max(level_, last_fused_level);
+}
+
 void EffortController::record_layer(TimePoint now, const EncodedLayer& layer,
                                     Duration socket_delay) {
   if (layer.layer_index == 0) base_point_count_ = layer.slices[0].point_count;
@@ -183,10 +195,9 @@ void EffortController::record_delay(TimePoint now, Duration socket_delay, Durati
   if (delay <= max_delay) {
     overload_duration_ = std::max(overload_duration_ - elapsed, 0us);
   } else if (last_delay_ > max_delay && delay >= last_delay_) {
-    // Stalls and slow frames cause many small excesses, while a queue soon grows past them.
-    const Duration excess_delay = level_ < last_fused_level
-                                      ? std::min(delay - max_delay, excess_delay_per_level)
-                                      : excess_delay_per_level;
+    // The limit of level 0 is close to the latency of a large frame without any queue.
+    const Duration excess_delay =
+        level_ == 0 ? std::min(delay - max_delay, excess_delay_per_level) : excess_delay_per_level;
     overload_duration_ += elapsed * excess_delay.count() / excess_delay_per_level.count();
   }
   if (delay > std::min(max_delay, effort_levels[std::max(level_ - 1, 0)].max_delay))

@@ -40,6 +40,11 @@ class EffortController {
   // socket_delay is that of the RigSubscriber.
   FrameParameters start_frame(TimePoint now, const CapturedFrame& frame, int requested_layer_count,
                               Duration socket_delay);
+  // Behind a short backlog, limits the result of start_frame() to the cheapest level with fusion.
+  // That drains the backlog before frames lose all fine layers, which viewers notice far more.
+  // Returns the level that shows the load: that of the frame, unless the backlog arose at level 0,
+  // as after a stall.
+  int reduce_delayed_frame(TimePoint now, Duration socket_delay, FrameParameters& parameters) const;
   // Returns the age of the oldest frame in the pipeline.
   Duration get_pipeline_delay(TimePoint now) const;
   void record_layer(TimePoint now, const EncodedLayer& layer, Duration socket_delay);

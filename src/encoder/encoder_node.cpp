@@ -342,13 +342,15 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
   FrameParameters parameters =
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
   const EffortController& effort = stage.effort_controller;
+  const int level = effort.reduce_delayed_frame(now, stage.rigs->get_socket_delay(), parameters);
   stage.status.reduced_frame_count +=
-      effort.is_restricted() ? stage.has_reduced_tiles : effort.omits_layers();
+      effort.is_restricted() ? stage.has_reduced_tiles
+                             : effort.omits_layers() || parameters.layer_limit < layer_limit;
   const bool needs_layers =
       publisher_.get_demand(stage.record.name) == SubscriptionLevel::AllLayers ||
       spool_needs_all_layers(stage.record.name);
   tiles_.record_base_frame(now, stage.record.name, frame.capture_time,
-                           needs_layers && !effort.is_restricted() ? effort.get_level() : 0);
+                           needs_layers && !effort.is_restricted() ? level : 0);
   const ClusterTime cluster_now = timebase_.get_cluster_time(now);
   timing_log_.record_match(cluster_now, stage.record.name, frame.capture_time,
                            cluster_now - (now - frame.send_time) - frame.capture_time);

@@ -181,6 +181,21 @@ TEST_F(EffortControllerTest, BackloggedOrSubsampledFrameGetsOnlyTheBaseLayer) {
   EXPECT_EQ(controller_.start_frame(now_ + 200ms, {}, max_layer_count, 0ms).layer_limit, 1);
 }
 
+TEST_F(EffortControllerTest, AShortBacklogCostsOnlyTheTopLayersOfTheFramesBehindIt) {
+  const auto start_frame = [&](Duration backlog) {
+    FrameParameters parameters = controller_.start_frame(now_, {}, max_layer_count, backlog);
+    controller_.reduce_delayed_frame(now_, backlog, parameters);
+    return parameters;
+  };
+  const FrameParameters delayed = start_frame(120ms);
+  EXPECT_GT(delayed.layer_limit, max_unfused_layer_count);
+  EXPECT_LT(delayed.layer_limit, 9);
+  EXPECT_TRUE(delayed.key_only);
+  const FrameParameters timely = start_frame(70ms);
+  EXPECT_EQ(timely.layer_limit, max_layer_count);
+  EXPECT_FALSE(timely.key_only);
+}
+
 TEST_F(EffortControllerTest, SkipsOnlyAsManyFramesAsTheCapacityRequires) {
   for (const int capacity_hz : {10, 18}) {
     int frame_count = 0, matching_count = 0;
