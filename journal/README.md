@@ -72,6 +72,7 @@ Each bug's cause and fix has an entry in [bugs/](bugs/README.md).
 | [slice-selection](slice-selection.md) | A rung for each slice in the relay, hints for the viewer, and the band's time table |
 | [band-pictures](band-pictures.md) | A real face in a band, before and after |
 | [rig-reading](rig-reading.md) | Threads that read the rigs of a large stage, and the encoder's heap |
+| [encoder-allocator](encoder-allocator.md) | TCMalloc and a resident heap against page faults at a cut; no trial of a busy encoder |
 | [tile-design](tile-design.md) | One stage on many encoders: margins, tracking, missing tiles and the base layer |
 | [tile-planning](tile-planning.md) | Who plans tiles, how many, saturated and cold tiles, spares against hot standbys |
 | [tile-time-table](tile-time-table.md) | Where the time of a tiled frame goes |

@@ -165,3 +165,27 @@ time on an overloaded host:
 | 2 | The baseline | 800 | 2 of 9 |
 
 The evidence is weak: the versions mostly failed at the same moments, so the host caused most failures.
+
+## Stalls, and the frames behind a backlog
+On a crowded host, the backlog of a stall grew to 180 ms before the level fell, and frames then lost all fine layers. A frame with 6 layers is within
+3 dB of a whole one for a viewer without a pose, and a bare base layer is 11 dB worse. Simulated: `crowded_hosts`' show with 30 viewers, encoders of 2 cores that are
+stopped for 35% of the time, and relays for 10%. Means over seeds 1 to 4 of good seconds in %, and of the switches a minute at p95:
+
+| Controller | 2 encoders | 5 encoders, with tiles |
+|---|---|---|
+| Before | 76.7; 93 | 97.2; 65 |
+| A delay counts in proportion to its excess, up to 50 ms, at levels 0 to 2 (`ff7c9f63`) | 77.0; 92 | 96.2; 64 |
+| That, and a frame behind a backlog of 90 ms gets level 3 | 92.0; 85 | 98.4; 55 |
+| Level 2 behind 70 ms instead | 95.3; 82 | 95.3; 58 |
+| Level 2 behind 70 ms, and level 3 behind 100 | 92.9; 92 | 97.3; 53 |
+| The third row, with the levels falling 2.5 times more slowly | 68.3; 177 | 97.0; 58 |
+| That, and fine layers up to a backlog of 240 ms | 72.9; 176 | 92.3; 81 |
+| **The third row, with the proportion only at level 0, and not for tiles (chosen)** | 93.2; 75 | 98.0; 55 |
+
+I had guessed that the controller took stalls for overload, and should be slower. The second and sixth rows refute that: a stalled encoder really lacks CPU time, and each frame at too
+high a level lengthens the backlog. The proportion stays at level 0, where 16 dancers take 35 to 55 ms without any queue; that use was not measured alone.
+
+Lowering single frames had failed [before](#one-rule-for-a-pipeline-with-queues), because it went on to the unfused levels. It still hides an overload from the level, so such a frame counts as
+level 3 for the decision to use tiles, unless the level is 0. Tile encoders have their own rule for late frames. The cost is that a stall of over 90 ms takes the top layers of a few archived frames.
+
+The switches that remain are stalls of 100 ms or more that follow each other, changes between the two encoders, and missing tiles.

@@ -45,7 +45,7 @@ A cut from one performer to four caused 60,000 page faults in an encoder, and st
 With up to 12 rigs and at least 16 cores, an encoder now touches 32 MiB for each rig at start-up.
 
 A larger stage has a heap for each thread, which cannot be touched ahead. band's encoder, with TCMalloc preloaded and 1,280 MiB touched, had no page faults at its cuts, and the show had 98.6% good seconds (seed 2, one run).
-That is the next step. It needs another allocator in the one program, whose simulator and relays depend on glibc's. One shared glibc heap of 1 GiB had the same median times as separate heaps, but a longer tail, on a crowded host.
+[encoder-allocator](encoder-allocator.md) took that step. One shared glibc heap of 1 GiB had the same median times as separate heaps, but a longer tail, on a crowded host.
 
 ## Not known
 Whether real time helps or harms on a crowded host. Five runs in which the virtual CPUs waited for 1 to 5% of the time had 60 to 91% good seconds, and all of them failed P3 or P5. They preceded the rule on stolen time, and no run of the old code was beside them.

@@ -33,7 +33,7 @@ and one pool could have both gains. Two runs with TCMalloc preloaded into every 
 | Seed 2, TCMalloc; the figures of its glibc run were lost | 92.7 | | |
 | Seed 3, glibc | 95.2 | | |
 
-The two runs of seed 1 waited 249 s for the host, in unknown shares, so their difference cannot be credited to the allocator. The program keeps glibc's.
+The two runs of seed 1 waited 249 s for the host, in unknown shares, so their difference cannot be credited to the allocator. Encoders [later moved to TCMalloc](encoder-allocator.md).
 
 ## Open
 - A machine's first run has been much worse in all three series, the baseline's too: 45, 50 and 10% good seconds. In the last, the virtual CPUs waited for the host for 12% of

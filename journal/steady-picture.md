@@ -128,3 +128,40 @@ scenarios `distant_region` (5.1% to 6.0%) and `encoder_sequence` (9.6% to 10.3%)
 
 One run of the arena at `cores_32` on real processes (seed 30001) failed P3 with 2,417 ms and P5 with 8 fps, and had 65% good seconds. Its encoders
 completed only 33% of the frames, on a virtual machine whose host had been overloaded earlier, so it neither confirms nor refutes these figures.
+
+## Switches in a band's show
+`band.toml` had 52 to 71 switches a minute at p95 on real processes. A trace joined each switch to the slice with the most error, and to the frame's history. For each
+viewer in 36 s, the worse frame of a switch was:
+
+| | Real, glibc | Real, [TCMalloc](encoder-allocator.md), seeds 1 and 2 | Simulated |
+|---|---|---|---|
+| Incomplete at its deadline | 8.3 | 8.4, 3.7 | 1.4 |
+| Sent as a base layer or trunk | 9.6 | 3.4, 3.3 | 2.0 |
+| Encoded with fewer layers | 3.0 | 1.1, 0.2 | 1.7 |
+| Cut by the viewer's decoder, or upsampled less | 1.7 | 0.8, 0.5 | 0.1 |
+| Another choice of the selector | 1.0 | 0.9, 0.8 | 0.6 |
+| The same level of that slice | 1.7 | 0.3, 0.3 | 0.0 |
+
+So the selector is not the cause. The last row is an upper bound on the error of scoring a frame by a neighbor's measurement, which I had suspected. Measuring
+every frame of a shorter run changed 21.7 switches a viewer to 21.4, at 2.4 s of CPU time a frame.
+
+Beyond the encoder's faults, the worst viewers are on the `floor` link, whose jitter reaches 100 ms. Their margin was 25 ms at the median miss, far below its limit: a quantile of 3%
+needs half a minute of samples, and a missed frame's lateness is never observed. Simulated, seed 1. Band has 100 viewers, 70 of them on that link; the arena has 120.
+
+| | Band: switches at p95; a viewer | Arena: a viewer | Its peak age: broadband; busy Wi-Fi, ms |
+|---|---|---|---|
+| Before | 27; 7.0 | 4.4 | 216; 307 |
+| **A frame that the relay cut waits for its successor**, up to 49 ms beyond its playout time | 27; 6.0 | 3.9 | 217; 305 |
+| That, and a third hidden frame a second | 26; 6.0 | | |
+| That wait, and hiding from 3 times the blur instead of 6 | 25; 6.5 | | |
+| **That wait, and a margin for 3 times the median peak** | 16; 4.2 | 3.4 | 217; 320 |
+| All of them, with 3.5 times for the band | 13; 3.9 | 3.3 | 217; 321 |
+
+The two in bold were kept, with two limits that unit tests required. The wait ends at the playout time, since a lasting loss of detail must not delay a frame, and the predicted peak is at most 110 ms.
+A median peak is 7 ms on broadband and 31 on `floor`, so the factor leaves steady links alone.
+
+Considered and not built:
+
+- **Holding a coarse level while detail comes and goes.** It turns seconds with a few coarse frames, which are good, into seconds without detail.
+- **Returning to full detail in steps under 3 dB.** It would halve the count without removing a flash, and lengthen each.
+- **Hiding every coarse frame.** Three in a row are a freeze. Each failover without a full standby has three, and so costs two switches.
