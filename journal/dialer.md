@@ -111,7 +111,10 @@ The review's priority queue was not built. The planner calls the dialer in the o
 
 On seeds 20271100 to 20271111 of the 18 regression files about sessions, and on 40 generated scenarios, one commit failed 7 of 256 runs with the old viewer and relay lists, and 2 with the new.
 The five were `joins_in_other_regions`. Both versions recover in 2,101 and 2,129 ms on two seeds of `search_fills_stalled_uplink`, whose link is unusable until 2,037 ms after the fault.
-No other row's bad seconds or longest freeze changed by more than 2%.
+No other row's bad seconds or longest freeze changed by more than 2%. With the later changes, 250 generated scenarios from seed 20272000 all pass.
+
+In `SearchTraffic`, five seconds of a link that stalls for 900 ms at a time cost 44 to 150 handshakes without the memory of stalls, the budget and the longer congestion, and at most 26 with them.
+Eight seconds of a source that returns only briefly cost 125, and at most 25.
 
 ## Open
 

@@ -76,7 +76,7 @@ One entry for each bug: its cause, its fix and the fixes that failed. The open o
 | [follow-omits-older-gap](follow-omits-older-gap.md) | A follower omitted the backfill of an older gap (T29-6) |
 | [forged-stage-state](forged-stage-state.md) | A relay or rig could author a stage's state or revocations (S6, S9, and part of S1) |
 | [frames-stop-at-lost-second](frames-stop-at-lost-second.md) | `replay frames` stopped at a lost second |
-| [fresh-gate-failures](fresh-gate-failures.md) | More scenarios fail on fresh seeds (GATE-1, open) |
+| [fresh-gate-failures](fresh-gate-failures.md) | More scenarios fail on fresh seeds (GATE-1) |
 | [full-disk-hides-gap](full-disk-hides-gap.md) | On a nearly full disk, a restart erased the gap of lost seconds |
 | [full-disk-quarantines-etcd](full-disk-quarantines-etcd.md) | Full disks make etcd members discard intact data (T22-1) |
 | [hidden-archive-lag](hidden-archive-lag.md) | No lag while nothing was recorded |

@@ -1,11 +1,11 @@
-# More scenarios fail on fresh seeds (GATE-1, open)
+# More scenarios fail on fresh seeds (GATE-1, now part of RECOVERY-1 and BASE-1)
 
 - **Found by:** A developer's `make gate` from seed 1799600000.
 - **Symptom:** Of 24 seeds, `search_sustains_its_own_queue` recovers in up to 2,277 ms on 4, and `relays_near_distance_limit` has under 90% good seconds on 13.
   `sold_out` answered a join after 2,508 ms on seed 1799600004. It passes since [T38-1's fix](restarted-parent-oversells.md), perhaps only by timing.
   Of 1,000 generated scenarios, seeds 1799600232, 367, 917 and 957 recover in 8,335, 2,022, 2,377 and 3,570 ms, the first and third at 0 and 3 fps. Seed 1799600561 has an eviction.
 - **Cause:** Seeds 1799600232, 917 and 957 have an [encoder that lacks CPU](starved-spare-encoder.md). The others were not traced. b06797da fails the same runs.
-- **Fix:** Only of seed 957. `search_sustains_its_own_queue` now passes 22 of 22 fresh seeds.
+- **Fix:** Only of seed 957. `search_sustains_its_own_queue` now passes 22 of 22 fresh seeds, and 250 generated scenarios from seed 20272000 all pass.
 - **Test:** `KnownSeeds` has one seed of each. The first two, and the five generated seeds, were expected failures. [Some pass now](../marginal-seeds.md#marks).
 
 ## The gate's files
