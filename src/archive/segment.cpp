@@ -50,10 +50,10 @@ std::vector<std::uint64_t> append_frames(Bytes& output, const std::vector<Archiv
   return hashes;
 }
 
-std::vector<ArchivedFrame> read_frames(ByteReader& reader, BorrowedPayloads* borrowed) {
+std::vector<ArchivedFrame> read_frames(ByteReader& reader) {
   std::vector<ArchivedFrame> frames;
   for (std::uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count)
-    frames.push_back(read_frame_record(reader, borrowed));
+    frames.push_back(read_frame_record(reader));
   return frames;
 }
 
@@ -165,20 +165,20 @@ SerializedSegment serialize_segment(const Segment& segment) {
           make_tile_records(segment)};
 }
 
-Result<Segment> parse_segment(std::string_view contents, BorrowedPayloads* borrowed) {
+Result<Segment> parse_segment(std::string_view contents) {
   const Result<std::string_view> body = unseal_file(segment_magic, contents);
   VOXCAST_RETURN_IF_ERROR(body);
   ByteReader reader(as_byte_span(*body));
   Segment segment;
   FieldCodec<SegmentKey>::read_field(reader, segment.key);
-  segment.frames = read_frames(reader, borrowed);
+  segment.frames = read_frames(reader);
   for (std::uint64_t count = reader.read_varint(); count > 0 && !reader.has_failed(); --count) {
     segment.audio_packets.push_back(read_audio_record(reader));
   }
   FieldCodec<std::vector<ClusterTime>>::read_field(reader, segment.off_air_times);
   if (reader.get_remaining_size() > 0)
     FieldCodec<std::vector<StageStamp>>::read_field(reader, segment.stamps);
-  if (reader.get_remaining_size() > 0) segment.tiles = read_frames(reader, borrowed);
+  if (reader.get_remaining_size() > 0) segment.tiles = read_frames(reader);
   if (reader.is_complete() && has_valid_tiles(segment)) return segment;
   return make_error(ErrorCode::Corrupt,
                     "malformed segment of " + std::to_string(contents.size()) + " bytes");

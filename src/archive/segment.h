@@ -10,8 +10,6 @@
 
 namespace voxcast {
 
-class BorrowedPayloads;
-
 // A prefix of a frame's layers, at least the base. Each slice has exactly one of its two payloads,
 // except in a spool.
 using ArchivedFrame = std::vector<SharedLayer>;
@@ -68,7 +66,6 @@ struct SerializedSegment {
 };
 
 SerializedSegment serialize_segment(const Segment& segment);
-// With borrowed, the frames' payloads are listed there instead of being copied.
-Result<Segment> parse_segment(std::string_view contents, BorrowedPayloads* borrowed = nullptr);
+Result<Segment> parse_segment(std::string_view contents);
 
 }  // namespace voxcast

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "codec/borrowed_payloads.h"
 #include "codec/ladder.h"
 
 namespace voxcast {
@@ -43,8 +42,7 @@ void write_slice(const EncodedSlice& slice, Bounds& lower_bounds, ByteWriter wri
   writer.write_sized_bytes(slice.delta_payload);
 }
 
-// Stops before the payloads.
-EncodedSlice read_slice_header(Bounds& lower_bounds, ByteReader& reader) {
+EncodedSlice read_slice(Bounds& lower_bounds, ByteReader& reader) {
   const std::uint64_t flags = reader.read_varint();
   EncodedSlice slice{.reference_slices = flags / 2,
                      .point_count = reader.read_varint<std::uint32_t>(max_frame_point_count)};
@@ -53,6 +51,8 @@ EncodedSlice read_slice_header(Bounds& lower_bounds, ByteReader& reader) {
     lower_bounds.max[axis] = reader.read<float>();
   }
   slice.bounds = lower_bounds;
+  slice.key_payload = read_payload(reader);
+  slice.delta_payload = read_payload(reader);
   return slice;
 }
 
@@ -74,8 +74,7 @@ void write_layer(const EncodedLayer& layer, bool has_roles, SliceBounds& bounds,
     write_slice(layer.slices[index], bounds[index], writer);
 }
 
-void read_layer(ByteReader& reader, bool has_roles, SliceBounds& bounds, EncodedLayer& layer,
-                BorrowedPayloads* borrowed) {
+void read_layer(ByteReader& reader, bool has_roles, SliceBounds& bounds, EncodedLayer& layer) {
   if (has_roles) {
     const auto role_field = reader.read_varint<std::uint32_t>();
     if (role_field == 0 && layer.layer_index > 0) return layer.slices.resize(1);
@@ -86,21 +85,11 @@ void read_layer(ByteReader& reader, bool has_roles, SliceBounds& bounds, Encoded
   layer.voxel_size = reader.read<float>();
   const int slice_count = reader.read_varint<int>(max_slice_count);
   layer.slices.reserve(slice_count);
-  std::vector<BorrowedPayloads::Slice>* spans = borrowed ? &borrowed->add_layer(layer) : nullptr;
-  if (spans) spans->resize(slice_count);
-  int used_slice_count = 0;
-  for (int index = 0; index < slice_count; ++index) {
-    EncodedSlice& slice = layer.slices.emplace_back(read_slice_header(bounds[index], reader));
-    const ByteSpan key = reader.read_sized_bytes(), delta = reader.read_sized_bytes();
-    used_slice_count += !key.empty() || !delta.empty();
-    if (spans) {
-      (*spans)[index] = {key, delta};
-    } else {
-      slice.key_payload.assign(key.begin(), key.end());
-      slice.delta_payload.assign(delta.begin(), delta.end());
-    }
-  }
-  if (used_slice_count == 0 || (!has_roles && used_slice_count < slice_count)) reader.set_failed();
+  for (int index = 0; index < slice_count; ++index)
+    layer.slices.push_back(read_slice(bounds[index], reader));
+  if (std::ranges::none_of(layer.slices, has_payload) ||
+      (!has_roles && !std::ranges::all_of(layer.slices, has_payload)))
+    reader.set_failed();
 }
 
 }  // namespace
@@ -127,7 +116,7 @@ void write_frame_record(std::span<const SharedLayer> layers, ByteWriter writer) 
   }
 }
 
-std::vector<SharedLayer> read_frame_record(ByteReader& reader, BorrowedPayloads* borrowed) {
+std::vector<SharedLayer> read_frame_record(ByteReader& reader) {
   EncodedLayer common{.frame_id = {reader.read<StreamId>(), read_time(reader)},
                       .reference_time = read_time(reader),
                       .layer_count = reader.read_varint<std::uint8_t>(),
@@ -144,7 +133,7 @@ std::vector<SharedLayer> read_frame_record(ByteReader& reader, BorrowedPayloads*
   for (std::size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {
     auto layer = std::make_shared<EncodedLayer>(common);
     layer->layer_index = layer_index;
-    read_layer(reader, has_roles, bounds, *layer, borrowed);
+    read_layer(reader, has_roles, bounds, *layer);
     if (has_table && layer_index == 1) layer->slice_table = read_payload(reader);
     layers[layer_index] = std::move(layer);
   }

@@ -12,12 +12,9 @@
 // untrusted input and fail the ByteReader if it is invalid. Checksums are the container's job.
 namespace voxcast {
 
-class BorrowedPayloads;
-
 // layers is a non-empty prefix of one frame's layers. Every payload that is present is written.
 void write_frame_record(std::span<const SharedLayer> layers, ByteWriter writer);
-std::vector<SharedLayer> read_frame_record(ByteReader& reader,
-                                           BorrowedPayloads* borrowed = nullptr);
+std::vector<SharedLayer> read_frame_record(ByteReader& reader);
 
 void write_audio_record(const AudioPacket& packet, ByteWriter writer);
 AudioPacket read_audio_record(ByteReader& reader);

@@ -45,8 +45,7 @@ const EncodedLayer* find_layer(Layers layers, const EncodedLayer& model) {
 
 class RunPacker {
  public:
-  RunPacker(RunSource& source, const BorrowedPayloads& borrowed)
-      : run_(source.run), frames_(source.frames), borrowed_(borrowed) {}
+  explicit RunPacker(RunSource& source) : run_(source.run), frames_(source.frames) {}
 
   void pack_run(std::size_t run_index, PackedSegment& parts) {
     const Layers model = *std::ranges::max_element(frames_, {}, [](Layers layers) {
@@ -68,19 +67,6 @@ class RunPacker {
   }
 
  private:
-  FrameUnit make_unit(const EncodedLayer& layer, std::size_t slice_index, bool prefers_key) const {
-    const auto [key_payload, delta_payload] = borrowed_.get_slice(layer, slice_index);
-    FrameUnit unit = make_frame_unit(layer, static_cast<int>(slice_index), Form::Key);
-    unit.payload = key_payload;
-    if (!delta_payload.empty() && (!prefers_key || key_payload.empty())) {
-      unit.form = Form::Delta;
-      unit.reference_slices = layer.slices[slice_index].reference_slices;
-      unit.payload = delta_payload;
-    }
-    unit.payload_size = static_cast<std::uint32_t>(unit.payload.size());
-    return unit;
-  }
-
   PackedRun::Sequence append_sequence(const EncodedLayer& model, std::size_t slice_index) {
     const std::size_t offset = part_.size();
     PackedRun::Sequence sequence{.bounds = model.slices[slice_index].bounds};
@@ -91,9 +77,11 @@ class RunPacker {
                                         ? layer->slices.size()
                                         : std::min(slice_index + 1, layer->slices.size());
       for (std::size_t index = slice_index; index < end_index; ++index) {
-        FrameUnit unit = make_unit(
-            *layer, index,
-            frame_index == 0 || layer->layer_index == 0 || layer->layer_index != model.layer_index);
+        const bool prefers_key = (frame_index == 0 || layer->layer_index == 0 ||
+                                  layer->layer_index != model.layer_index) &&
+                                 !layer->slices[index].key_payload.empty();
+        FrameUnit unit =
+            make_frame_unit(*layer, static_cast<int>(index), prefers_key ? Form::Key : Form::Delta);
         if (unit.payload.empty()) continue;
         append_packed_unit({frame_index, unit}, part_);
         sequence.point_count = std::max(sequence.point_count, unit.point_count);
@@ -108,7 +96,6 @@ class RunPacker {
 
   PackedRun& run_;
   const std::vector<Layers>& frames_;
-  const BorrowedPayloads& borrowed_;
   Bytes part_;
   double decode_cost_ = 0;
   double key_decode_cost_ = 0;
@@ -123,8 +110,7 @@ std::size_t sum_part_sizes(const PackedSegment& segment) {
 }
 
 PackedSegment pack_segment(std::span<const RecordedFrame> frames,
-                           std::vector<AudioPacket> audio_packets,
-                           const BorrowedPayloads& borrowed) {
+                           std::vector<AudioPacket> audio_packets) {
   std::vector<RunSource> sources;
   for (std::uint32_t index = 0; index < frames.size(); ++index) {
     add_frame(sources, index, frames[index].layers);
@@ -135,7 +121,7 @@ PackedSegment pack_segment(std::span<const RecordedFrame> frames,
   SegmentHead head{.frame_count = static_cast<std::uint32_t>(frames.size()),
                    .audio_packets = std::move(audio_packets)};
   for (RunSource& source : sources) {
-    RunPacker(source, borrowed).pack_run(head.runs.size(), parts);
+    RunPacker(source).pack_run(head.runs.size(), parts);
     head.runs.push_back(std::move(source.run));
   }
   parts[PartId::head_index] = serialize_head(head);

@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "codec/borrowed_payloads.h"
 #include "timeshift/packed_segment.h"
 
 namespace voxcast {
@@ -24,7 +23,6 @@ std::size_t sum_part_sizes(const PackedSegment& segment);
 // frames, at most max_segment_frame_count and in increasing capture time, and audio_packets are of
 // one segment. A unit with both forms is packed as a delta where its sequence has the reference.
 PackedSegment pack_segment(std::span<const RecordedFrame> frames,
-                           std::vector<AudioPacket> audio_packets,
-                           const BorrowedPayloads& borrowed = {});
+                           std::vector<AudioPacket> audio_packets);
 
 }  // namespace voxcast

@@ -81,8 +81,7 @@ ShowTimeline make_latest_timeline(const StageHistory& history,
   return timeline;
 }
 
-PackedSegment pack_on_air_media(Segment segment, const std::vector<TimeRange>& on_air_ranges,
-                                const BorrowedPayloads& borrowed) {
+PackedSegment pack_on_air_media(Segment segment, const std::vector<TimeRange>& on_air_ranges) {
   const auto is_on_air = [&](ClusterTime time) {
     return !segment.is_off_air(time) && std::ranges::any_of(on_air_ranges, [&](TimeRange range) {
       return range.contains_time(time);
@@ -100,7 +99,7 @@ PackedSegment pack_on_air_media(Segment segment, const std::vector<TimeRange>& o
   }
   std::erase_if(segment.audio_packets,
                 [&](const AudioPacket& packet) { return !is_on_air(packet.capture_time); });
-  return pack_segment(frames, std::move(segment.audio_packets), borrowed);
+  return pack_segment(frames, std::move(segment.audio_packets));
 }
 
 }  // namespace voxcast

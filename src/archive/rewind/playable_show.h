@@ -19,7 +19,6 @@ ShowTimeline make_latest_timeline(const StageHistory& history,
                                   const std::vector<IntervalRange>& deleted_ranges);
 
 // Packs the captures that are within on_air_ranges and not marked as off air.
-PackedSegment pack_on_air_media(Segment segment, const std::vector<TimeRange>& on_air_ranges,
-                                const BorrowedPayloads& borrowed = {});
+PackedSegment pack_on_air_media(Segment segment, const std::vector<TimeRange>& on_air_ranges);
 
 }  // namespace voxcast

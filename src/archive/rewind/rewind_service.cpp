@@ -209,12 +209,10 @@ Task<Result<RewindService::SharedSegment>> RewindService::pack_file(SegmentId id
                ranges = key.on_air_ranges]() -> Result<SharedSegment> {
     if (compute_archive_hash(*contents) != hash)
       return make_error(ErrorCode::Corrupt, "the segment's file does not match its hash");
-    BorrowedPayloads payloads;
-    Result<Segment> segment = parse_segment(*contents, &payloads);
+    Result<Segment> segment = parse_segment(*contents);
     VOXCAST_RETURN_IF_ERROR(segment);
     view->history.correct_off_air_times(*segment);
-    return std::make_shared<const PackedSegment>(
-        pack_on_air_media(*std::move(segment), ranges, payloads));
+    return std::make_shared<const PackedSegment>(pack_on_air_media(*std::move(segment), ranges));
   };
   co_return co_await jobs_.run_job(std::move(pack));
 }

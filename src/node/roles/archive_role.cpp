@@ -69,7 +69,7 @@ Status run_archive_role(RoleHost& host) {
   configure_heap(/*is_shared=*/false);
   NodeProcess& process = host.get_process();
   ThreadedJobRunner jobs(process.get_loop(), recording_thread_count, /*is_background=*/false);
-  // Each packs about 1,000 seconds of a solo act a second, or encrypts 5 Gbit/s.
+  // This many pack seconds, and as many encrypt them.
   const int rewind_thread_count = std::min(count_available_cores(), max_rewind_thread_count);
   ThreadedJobRunner rewind_jobs(process.get_loop(), rewind_thread_count, /*is_background=*/true);
   Network& network = process.get_network();
