@@ -382,7 +382,6 @@ TimePoint ViewerClient::get_next_timeout() const {
 
 void ViewerClient::update_sessions(TimePoint now) {
   reconciler_.reconcile_sessions(now);
-  if (count_streams() > 1) playout_.prepare_for_move();
   if (const RelaySession* primary = reconciler_.get_primary()) {
     statistics_.stage_state = primary->get_status().stage_state;
     statistics_.transport_kind = primary->get_kind();
@@ -440,17 +439,13 @@ bool ViewerClient::are_frames_expected() const {
                  : statistics_.stage_state == StageState::Live;
 }
 
-int ViewerClient::count_streams() const {
-  int stream_count = 0;
-  visit_receivers([&](const MediaReceiver&) { ++stream_count; });
-  return stream_count;
-}
-
 void ViewerClient::send_viewer_report(TimePoint now) {
   ViewerReport report = playout_.get_report();
   report.bandwidth_limit_kbps = bandwidth_limit_kbps_;
   report.head_pose = head_pose_;
-  report.other_stream_count = static_cast<std::uint8_t>(std::max(count_streams() - 1, 0));
+  int stream_count = 0;
+  visit_receivers([&](const MediaReceiver&) { ++stream_count; });
+  report.other_stream_count = static_cast<std::uint8_t>(std::max(stream_count - 1, 0));
   visit_receivers([&](MediaReceiver& receiver) { receiver.set_viewer_report(now, report); });
 }
 

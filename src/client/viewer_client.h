@@ -137,7 +137,6 @@ class ViewerClient : public ConnectionHandler {
   void update_sessions(TimePoint now);
   void update_state(TimePoint now);
   bool are_frames_expected() const;
-  int count_streams() const;
   void send_viewer_report(TimePoint now);
   void record_playback(TimePoint now, const ScheduledFrame& frame);
   // Calls visit with the MediaReceiver of the primary and of each trial.

@@ -53,8 +53,6 @@ class PlayoutBuffer {
   void set_min_playout_delay(Duration min_delay) { playout_delay_.set_min_delay(min_delay); }
   // Takes the primary relay's SessionStatus::frame_jitter.
   void set_relay_jitter(Duration jitter) { playout_delay_.set_relay_jitter(jitter); }
-  // Call while a second relay is asked for media.
-  void prepare_for_move() { playout_delay_.prepare_for_move(); }
   // Returns the time from capture to playout, which audio follows; nothing before the first frame.
   std::optional<Duration> get_playout_delay() const;
   ViewerReport get_report() const;

@@ -90,20 +90,16 @@ TEST_F(PlayoutBufferTest, AFrameWithAShortMarginDoesNotWaitForItsSuccessor) {
 
 TEST_F(PlayoutBufferTest, DecodesOneDisplayLeadBeforeTheFrameAppears) {
   constexpr Duration display_lead = 45ms;
-  for (int frame_index = 60; frame_index < 300; ++frame_index) {  // The margin settles.
-    add_layers(frame_index, {0, 1});
-    decode_next_frame();
-  }
   const Duration deadline_age = playout.get_report().deadline_age;
   playout.set_display_lead(display_lead);
   EXPECT_EQ(playout.get_report().deadline_age, deadline_age - display_lead);
-  for (int frame_index = 300; frame_index < 660; ++frame_index) {
+  for (int frame_index = 60; frame_index < 300; ++frame_index) {
     add_layers(frame_index, {0, 1});
     decode_next_frame();
   }
   // The playout delay has grown, so repairs have as much time as before.
   EXPECT_LT(abs(playout.get_report().deadline_age - deadline_age), 2ms);
-  add_layers(660, {0, 1});
+  add_layers(300, {0, 1});
   const TimePoint decode_time = playout.get_next_decode_time();
   EXPECT_GT(playout.start_decode(decode_time)->playout_time, decode_time + display_lead);
 }

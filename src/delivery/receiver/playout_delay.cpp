@@ -27,9 +27,6 @@ constexpr Duration repair_overhead = 10ms;
 constexpr Duration max_delay_with_margin = 270ms;
 // With this margin, a move to a path that is 80 ms longer does not freeze the picture.
 constexpr Duration min_margin = 15ms;
-// The same after min_steady_period_count periods without prepare_for_move().
-constexpr Duration min_steady_margin = 4ms;
-constexpr int min_steady_period_count = 10;
 // A relay's frequent short stalls predict its rare long ones. Less jitter is the encoder's.
 constexpr Duration max_quiet_relay_jitter = 10ms;
 constexpr int stall_margin_factor = 6;
@@ -58,12 +55,6 @@ void PlayoutDelay::add_base_arrival(TimePoint now, Duration age) {
   if (now - *late_since_ >= max_late_duration) delay_ = age;
 }
 
-void PlayoutDelay::prepare_for_move() {
-  if (std::exchange(steady_period_count_, 0) < min_steady_period_count) return;
-  delay_ =
-      std::clamp(get_median_age() + min_margin, *delay_, *delay_ + min_margin - min_steady_margin);
-}
-
 void PlayoutDelay::add_frame(Duration ready_age, Duration round_trip_time, Duration max_delay) {
   add_ready_age(ready_age);
   const Duration delay = delay_.value_or(ready_age);
@@ -84,11 +75,10 @@ void PlayoutDelay::add_ready_age(Duration ready_age) {
   peak_latenesses_.add_sample(period_max_age_ - ready_ages_.get_quantile(0.5));
   period_max_age_ = Duration::min();
   period_frame_count_ = 0;
-  steady_period_count_ = std::min(steady_period_count_ + 1, min_steady_period_count);
 }
 
 Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
-  const Duration median_age = get_median_age();
+  const Duration median_age = ready_ages_.get_quantile(0.5) + display_lead_;
   const std::size_t period_count = peak_latenesses_.size();
   const double outlier_rate = period_count > min_outlier_period_count ? 1.0 / period_count : 0;
   const Duration covered_lateness =
@@ -101,10 +91,7 @@ Duration PlayoutDelay::compute_target(Duration round_trip_time) const {
   const Duration margin = std::max({peak_latenesses_.get_quantile(1 - late_frame_rate),
                                     covered_lateness - max_playout_lateness, stall_margin});
   const Duration max_margin = std::max(max_delay_with_margin - median_age, min_margin);
-  const bool is_steady = steady_period_count_ == min_steady_period_count;
-  return std::max(
-      median_age + std::clamp(margin, is_steady ? min_steady_margin : min_margin, max_margin),
-      min_delay_);
+  return std::max(median_age + std::clamp(margin, min_margin, max_margin), min_delay_);
 }
 
 }  // namespace voxcast

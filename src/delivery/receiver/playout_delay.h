@@ -25,9 +25,6 @@ class PlayoutDelay {
     period_max_age_ = std::max(period_max_age_, ready_age);
   }
 
-  // Call while a second relay is asked for media. Restores at once the margin for a longer path.
-  void prepare_for_move();
-
   void set_min_delay(Duration min_delay) { min_delay_ = min_delay; }
   // Takes the relay's SessionStatus::frame_jitter.
   void set_relay_jitter(Duration jitter) { relay_jitter_ = jitter; }
@@ -39,7 +36,6 @@ class PlayoutDelay {
 
  private:
   void add_ready_age(Duration ready_age);
-  Duration get_median_age() const { return ready_ages_.get_quantile(0.5) + display_lead_; }
   Duration compute_target(Duration round_trip_time) const;
 
   SampleWindow<Duration, 31> ready_ages_;
@@ -49,7 +45,6 @@ class PlayoutDelay {
   SampleWindow<Duration, 128> peak_latenesses_;
   Duration period_max_age_ = Duration::min();
   int period_frame_count_ = 0;
-  int steady_period_count_ = 0;          // Since the last prepare_for_move().
   std::optional<TimePoint> late_since_;  // Every base layer since then missed its playout time.
   Duration min_delay_{};
   Duration relay_jitter_{};

@@ -10,12 +10,12 @@ constexpr int viewer_count = 20;
 // relay-0 is the primary, relay-1 is near and relay-2 is far. Returns each relay's viewers after
 // duration, for loads that do not change as viewers move.
 std::array<int, 3> count_viewers(const std::array<std::uint16_t, 3>& percents, Duration duration,
-                                 Duration delivery_age = 0ms, Duration playback_duration = 1s) {
+                                 Duration delivery_age = 0ms) {
   std::array<int, 3> counts{};
   for (int seed = 0; seed < viewer_count; ++seed) {
     FakeCluster cluster(2, 1, seed);
     cluster.start_viewer();
-    cluster.run_for(playback_duration);
+    cluster.run_for(1s);
     for (const int index : {2, 1, 0}) {
       cluster.run_for(100ms);
       cluster.relays[index].status.load = {percents[index]};
@@ -39,10 +39,6 @@ TEST(LoadRankingTest, ViewersLeaveASaturatedRelayForAnotherRegionButNotAllAtOnce
   const std::array<int, 3> counts = count_viewers({900, 950, 400}, 4s);
   EXPECT_EQ(counts[1], 0);
   EXPECT_GE(counts[2], viewer_count * 3 / 4);
-}
-
-TEST(LoadRankingTest, AMoveToAnotherRegionDoesNotFreezeAViewerWhoseMarginHasSettled) {
-  EXPECT_GE(count_viewers({900, 950, 400}, 4s, 0ms, 10s)[2], viewer_count * 3 / 4);
 }
 
 TEST(LoadRankingTest, NoLoadMovesAViewerToARegionWhoseFramesWouldOftenBeTooOld) {

@@ -8,7 +8,6 @@ namespace voxcast {
 namespace {
 
 constexpr Duration min_margin = 15ms;
-constexpr Duration min_steady_margin = 4ms;  // After 5 s without a move.
 
 class PlayoutDelayTest : public testing::Test {
  protected:
@@ -32,14 +31,6 @@ class PlayoutDelayTest : public testing::Test {
 
 TEST_F(PlayoutDelayTest, HasTheLeastMarginOnASteadyLink) {
   EXPECT_EQ(add_frames(2s, 110ms), 110ms + min_margin);
-}
-
-TEST_F(PlayoutDelayTest, AMoveRestoresTheLeastMarginAtOnceForFiveSeconds) {
-  ASSERT_EQ(add_frames(10s, 110ms), 110ms + min_steady_margin);
-  delay.prepare_for_move();
-  EXPECT_EQ(delay.get_delay(), 110ms + min_margin);
-  EXPECT_EQ(add_frames(4s, 110ms), 110ms + min_margin);
-  EXPECT_EQ(add_frames(5s, 110ms), 110ms + min_steady_margin);
 }
 
 TEST_F(PlayoutDelayTest, IgnoresTheAgeOfTheStoredFrameThatStartsAStream) {
@@ -73,17 +64,17 @@ TEST_F(PlayoutDelayTest, CoversALargePeakAfterSeeingOnlyManySmallOnes) {
 TEST_F(PlayoutDelayTest, ForgetsOneEarlyPeakWithinSeconds) {
   add_frames(2s, 110ms);
   ASSERT_GT(add_frames(2s, [](int index) { return index == 0 ? 180ms : 110ms; }), 130ms);
-  EXPECT_EQ(add_frames(8s, 110ms), 110ms + min_steady_margin);
+  EXPECT_EQ(add_frames(8s, 110ms), 110ms + min_margin);
 }
 
 TEST_F(PlayoutDelayTest, DoesNotTreatAStepInAgeAsJitter) {
   const Duration initial_delay = add_frames(2s, 110ms);
   EXPECT_LE(add_frames(2s, 120ms), initial_delay + 10ms);
-  EXPECT_EQ(add_frames(10s, 150ms), 150ms + min_steady_margin);
+  EXPECT_EQ(add_frames(10s, 150ms), 150ms + min_margin);
 }
 
 TEST_F(PlayoutDelayTest, HasItsFullMarginFromTheStartUnderJitter) {
-  const auto get_age = [](int index) { return 110ms + 32ms * (2 * index % 5) / 4; };
+  const auto get_age = [](int index) { return 110ms + 16ms * (2 * index % 5) / 4; };
   const Duration initial_delay = add_frames(2s, get_age);
   for (int count = 0; count < 4; ++count) EXPECT_EQ(add_frames(2s, get_age), initial_delay);
 }
@@ -101,12 +92,12 @@ TEST_F(PlayoutDelayTest, CoversRecurringPeaksUpToTheToleratedLateness) {
 TEST_F(PlayoutDelayTest, IgnoresOneBurstOfLateFramesInAMinute) {
   add_frames(60s, 110ms);
   const auto get_age = [](int index) { return 110ms + 60ms * std::max(2 - index, 0); };
-  EXPECT_EQ(add_frames(2s, get_age), 110ms + min_steady_margin);
+  EXPECT_EQ(add_frames(2s, get_age), 110ms + min_margin);
 }
 
 TEST_F(PlayoutDelayTest, ForgetsPeaksThatHaveEnded) {
   ASSERT_GT(add_frames(10s, [](int index) { return index % 15 == 7 ? 210ms : 110ms; }), 200ms);
-  EXPECT_EQ(add_frames(75s, 110ms), 110ms + min_steady_margin);
+  EXPECT_EQ(add_frames(75s, 110ms), 110ms + min_margin);
 }
 
 TEST_F(PlayoutDelayTest, LeavesTimeToHoldAFrameWhoseSuccessorIsMissing) {
