@@ -126,7 +126,8 @@ void PlayoutBuffer::finish_decode(TimePoint now, bool has_succeeded, Duration de
     tile_references_ = job_planner_.get_tile_units();
     decode_time_.add_sample(job_cost_, decode_duration);
     decode_probe_.add_frame(
-        to_seconds(decode_duration) / to_seconds(frame_interval_.get_interval()),
+        to_seconds(decode_time_.predict_duration(job_planner_.get_unit_cost())) /
+            to_seconds(frame_interval_.get_interval()),
         job_.frame.units.back().slice_count > 1 || !job_.frame.tiles.empty());
     const TimePoint capture_time = to_local_time(job_.frame.frame_id.capture_time);
     update_playout_delay(capture_time, decode_duration);
