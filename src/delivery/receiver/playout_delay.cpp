@@ -20,6 +20,9 @@ constexpr std::size_t min_outlier_period_count = 10;
 // half a minute of samples, and the frames that miss their deadline meanwhile.
 constexpr int peak_tail_factor = 3;
 constexpr Duration max_predicted_peak = 110ms;
+// A later frame follows an interruption, such as a suspension, which no margin would have covered.
+// It is ignored, with the late frames behind it.
+constexpr Duration max_covered_lateness = 190ms;
 // Even before the first loss there is time for one repair: a round trip, and this much.
 constexpr Duration repair_overhead = 10ms;
 // A higher delay hardly gives repairs more time, since max_frame_age ends their wait, and a single
@@ -70,6 +73,9 @@ void PlayoutDelay::add_ready_age(Duration ready_age) {
   ready_ages_.add_sample(ready_age);
   // A stream starts with a stored frame, which is late for no lasting reason.
   if (ready_ages_.size() <= ignored_frame_count) return;
+  const Duration lateness = ready_age - ready_ages_.get_quantile(0.5);
+  is_interrupted_ = lateness > (is_interrupted_ ? max_playout_lateness : max_covered_lateness);
+  if (is_interrupted_) return;
   period_max_age_ = std::max(period_max_age_, ready_age);
   if (++period_frame_count_ < frames_per_period) return;
   peak_latenesses_.add_sample(period_max_age_ - ready_ages_.get_quantile(0.5));

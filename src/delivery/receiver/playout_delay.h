@@ -45,6 +45,7 @@ class PlayoutDelay {
   SampleWindow<Duration, 128> peak_latenesses_;
   Duration period_max_age_ = Duration::min();
   int period_frame_count_ = 0;
+  bool is_interrupted_ = false;          // See max_covered_lateness.
   std::optional<TimePoint> late_since_;  // Every base layer since then missed its playout time.
   Duration min_delay_{};
   Duration relay_jitter_{};

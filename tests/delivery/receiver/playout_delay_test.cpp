@@ -95,6 +95,15 @@ TEST_F(PlayoutDelayTest, IgnoresOneBurstOfLateFramesInAMinute) {
   EXPECT_EQ(add_frames(2s, get_age), 110ms + min_margin);
 }
 
+TEST_F(PlayoutDelayTest, IgnoresRecurringSuspensions) {
+  add_frames(2s, 110ms);
+  for (int count = 0; count < 5; ++count) {
+    for (Duration age = 341ms; age > 110ms; age -= 33ms)
+      delay.add_frame(age, round_trip_time, 335ms);
+    EXPECT_EQ(add_frames(3s, 110ms), 110ms + min_margin);
+  }
+}
+
 TEST_F(PlayoutDelayTest, ForgetsPeaksThatHaveEnded) {
   ASSERT_GT(add_frames(10s, [](int index) { return index % 15 == 7 ? 210ms : 110ms; }), 200ms);
   EXPECT_EQ(add_frames(75s, 110ms), 110ms + min_margin);
