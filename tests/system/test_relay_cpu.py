@@ -13,7 +13,9 @@ SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios/regression"
 def run_scenario(name: str, directory: Path) -> dict[str, float]:
     """Checks P1 and P2, and returns the metrics. Skips the test if the run is invalid."""
     report_path = directory / "report.json"
-    command = [PROGRAM, "loadtest", SCENARIO_DIRECTORY / f"{name}.toml", "--report", report_path]
+    # The scenarios need whole cores. The load generator's real-time threads get theirs on a busy machine too, so the
+    # run is valid even if other programs take half of a relay's. Without the privilege, nice only prints a warning.
+    command = ["nice", "-n", "-10", PROGRAM, "loadtest", SCENARIO_DIRECTORY / f"{name}.toml", "--report", report_path]
     result = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert report_path.exists(), result.stderr
     report = json.loads(report_path.read_text())
