@@ -25,7 +25,8 @@ constexpr Duration lag_per_layer = 8ms;
 // A thread that exceeds its capacity sheds 1, 2, 4, 7 and 11 layers in steps of this much
 // work. It skips detail and handshakes to stay current, so its lag does not show the excess.
 constexpr Duration overload_step_cpu_time = 60ms;
-// On a host that stalls it for a tenth of the time, a thread may be busy for a tenth of this.
+// On a host that stalls it for a tenth of the time, a thread may be busy for a tenth of this, and
+// that much lag sheds layers only until the thread has caught up.
 constexpr Duration stall_tolerance = 2s;
 // A busy thread catches up slowly with a run of stalls, and frames without detail would be worse.
 // Times its CPU use and its stalled fraction, this adds to backlog_threshold.
@@ -56,6 +57,11 @@ constexpr double min_capacity = 100;
 // between their hellos shrinks by hello_interval_factor with each sample.
 constexpr Duration max_hello_interval = 150ms;
 constexpr double hello_interval_factor = 0.62;
+// At this many hellos a second, a thread above storm_utilization has a join storm for the next
+// storm_duration.
+constexpr double storm_hello_rate_hz = 500;
+constexpr double storm_utilization = 0.25;
+constexpr Duration storm_duration = 200ms;
 
 }  // namespace
 
@@ -96,7 +102,7 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
                            std::chrono::floor<Duration>(catch_up_tolerance * mean_usage_.work *
                                                         std::max(1 - offered_fraction_, 0.0));
   const auto backlog_layer_count = static_cast<int>(std::max(backlog, 0us) / lag_per_layer);
-  auto lasting_layer_count = static_cast<int>(lag / min_sample_duration);
+  auto lasting_layer_count = static_cast<int>((lag - get_tolerated_delay()) / min_sample_duration);
   const int step_count = count_overload_steps(state);
   if (step_count > 0) {
     lasting_layer_count =
@@ -120,6 +126,10 @@ void CpuGovernor::add_sample(TimePoint now, const ThreadState& state) {
   load_ = has_full_detail ? std::min(utilization / full_utilization, 0.99)
                           : std::lerp(1.0, RelayLoad::base_only_ratio, shed_fraction);
 
+  if (std::exchange(hello_count_, 0) >= storm_hello_rate_hz * to_seconds(duration) &&
+      utilization >= storm_utilization) {
+    storm_end_time_ = now + storm_duration;
+  }
   if (lag >= min_sample_duration) {
     hello_interval_.reset();
   } else if (hello_interval_) {
@@ -152,9 +162,13 @@ Duration CpuGovernor::measure_lag(TimePoint now, const ThreadState& state) {
   // usual idle time, unless its host also stalls it when it has time to spare.
   const double usual_idle_fraction =
       1 - std::min(mean_usage_.get_utilization(), normal_utilization);
-  const auto lost_idle_time = std::chrono::floor<Duration>(
-      usual_idle_fraction * (elapsed - stall_tolerance * std::max(mean_stall_fraction_, 0.0)));
+  const auto lost_idle_time =
+      std::chrono::floor<Duration>(usual_idle_fraction * (elapsed - get_tolerated_delay()));
   return std::max(frame_lag, lost_idle_time) - longest_stall_;
+}
+
+Duration CpuGovernor::get_tolerated_delay() const {
+  return std::chrono::floor<Duration>(stall_tolerance * std::max(mean_stall_fraction_, 0.0));
 }
 
 void CpuGovernor::start_busy_period() {
@@ -212,6 +226,7 @@ std::size_t CpuGovernor::count_spare_streams(std::size_t stream_count) const {
 }
 
 bool CpuGovernor::admit_hello(TimePoint now) {
+  ++hello_count_;
   if (!hello_interval_ || now - *hello_interval_ < last_hello_time_) return false;
   last_hello_time_ = now;
   return true;

@@ -59,6 +59,8 @@ class CpuGovernor {
   // For a handshake that is not urgent. Under a CPU quota, even idle time is not free, and one
   // handshake costs as much as a base layer for dozens of viewers.
   bool admit_hello(TimePoint now);
+  // True while such hellos arrive faster than a busy thread's idle time answers them.
+  bool has_join_storm() const { return previous_ && previous_->time < storm_end_time_; }
 
  private:
   struct Sample {
@@ -76,6 +78,7 @@ class CpuGovernor {
   };
 
   Duration measure_lag(TimePoint now, const ThreadState& state);
+  Duration get_tolerated_delay() const;
   void start_busy_period();
   int count_overload_steps(const ThreadState& state) const;
   bool shed_layers(int total_count, int layer_count);
@@ -100,6 +103,8 @@ class CpuGovernor {
 
   std::optional<Duration> hello_interval_ = 0us;  // None while all are refused.
   TimePoint last_hello_time_ = TimePoint::min();
+  int hello_count_ = 0;  // Since the last sample.
+  TimePoint storm_end_time_ = TimePoint::min();
 };
 
 }  // namespace voxcast

@@ -22,6 +22,9 @@ constexpr double fixed_cost_mbps = 5;
 // seldom find a lighter one.
 constexpr double heavy_scene_factor = 2.5;
 constexpr std::size_t min_redirect_target_count = 2;
+// In a join storm, a new connection gets only the base layer for this long. Its detail would take
+// more CPU in that time than the handshake of a viewer that still has no picture.
+constexpr Duration storm_detail_delay = 400ms;
 
 }  // namespace
 
@@ -80,7 +83,9 @@ void OverloadController::update_egress_limits(TimePoint now, const AdmissionBudg
 
 void OverloadController::apply_limits(const ViewerSession& session) const {
   MediaSender& sender = *session.sender;
-  sender.set_layer_limit(session.is_trial ? 1 : cpu_.get_layer_limit());
+  const bool defers_detail =
+      cpu_.has_join_storm() && egress_update_time_ < session.connect_time + storm_detail_delay;
+  sender.set_layer_limit(session.is_trial || defers_detail ? 1 : cpu_.get_layer_limit());
   const bool is_batched = fan_out_.get_stream_count() >= min_batched_stream_count;
   sender.set_frame_batching(is_batched);
   sender.set_cpu_bound(is_batched && cpu_.get_load() >= min_cpu_bound_load &&

@@ -39,6 +39,7 @@ class CpuGovernorTest : public testing::Test {
       now += 1ms;
       if (!is_stopped && governor.is_sample_due(now)) governor.add_sample(now, state);
       min_layer_limit = std::min(min_layer_limit, governor.get_layer_limit());
+      if (governor.get_layer_limit() < layer_count) shed_duration += 1ms;
     }
   }
 
@@ -65,6 +66,21 @@ class CpuGovernorTest : public testing::Test {
       if (now >= end) {
         start = now + from_milliseconds(random.draw_exponential(7.7) * (1 / fraction - 1));
         end = start + from_milliseconds(std::min(4 * std::exp(1.164 * random.draw_normal()), 120.));
+      }
+      return now >= start;
+    };
+  }
+
+  // As on a cloud host with neighbors that work in phases: in the last 600 ms of every 2 s, stalls
+  // are three times as long and take 70% of the time. Otherwise they take 10%.
+  void start_stall_phases() {
+    is_stalled = [this, random = Random(1), start = now, end = now]() mutable {
+      if (now >= end) {
+        const bool is_heavy = now.time_since_epoch() % 2s >= 1400ms;
+        const double scale = is_heavy ? 3 : 1, fraction = is_heavy ? 0.7 : 0.1;
+        start = now + from_milliseconds(scale * random.draw_exponential(7.7) * (1 / fraction - 1));
+        end = start +
+              from_milliseconds(scale * std::min(4 * std::exp(1.164 * random.draw_normal()), 120.));
       }
       return now >= start;
     };
@@ -101,7 +117,7 @@ class CpuGovernorTest : public testing::Test {
   std::function<double(int)> get_cost_fraction = [](int layer_limit) {
     return std::pow(1.3, layer_limit - layer_count);
   };
-  Duration remaining_work{}, max_lag{};
+  Duration remaining_work{}, max_lag{}, shed_duration{};
   Duration max_backlog{};  // The work that is left when a frame arrives.
   int min_layer_limit = max_layer_count;
   std::size_t stream_count = 0, arrival_count = 100;
@@ -122,6 +138,14 @@ TEST_F(CpuGovernorTest, CrowdedHostShedsNothingFromALightThread) {
   EXPECT_EQ(min_layer_limit, max_layer_count);
   EXPECT_LT(governor.get_load(), 0.5);
   EXPECT_TRUE(governor.admit_hello(now));
+}
+
+TEST_F(CpuGovernorTest, RunsOfStallsShedNoLayerBeyondTheirBacklog) {
+  start_stall_phases();
+  run_for(10s, 0.4);
+  shed_duration = {};
+  run_for(120s, 0.4);
+  EXPECT_LT(shed_duration, 3s);
 }
 
 TEST_F(CpuGovernorTest, CrowdedHostShedsWhatTheRemainingTimeCannotCarry) {
@@ -236,6 +260,19 @@ TEST_F(CpuGovernorTest, AdmitsHellosGraduallyAfterALag) {
   EXPECT_LE(count_admitted_hellos(100ms), 2);
   run_for(1s, 0.3);
   EXPECT_EQ(count_admitted_hellos(1s), 1000);
+}
+
+TEST_F(CpuGovernorTest, OnlyManyHellosAtABusyThreadAreAJoinStorm) {
+  const auto has_storm = [&](Duration hello_interval, double load) {
+    run_for(2s, load);
+    EXPECT_FALSE(governor.has_join_storm());
+    for (const TimePoint end_time = now + 100ms; now < end_time; run_for(hello_interval, load))
+      governor.admit_hello(now);
+    return governor.has_join_storm();
+  };
+  EXPECT_TRUE(has_storm(1ms, 0.4));
+  EXPECT_FALSE(has_storm(5ms, 0.4));
+  EXPECT_FALSE(has_storm(1ms, 0.1));
 }
 
 TEST_F(CpuGovernorTest, StormFillsAThreadToItsTargetAtAnyCost) {
