@@ -237,7 +237,13 @@ TEST_F(CpuGovernorTest, SkipsFramesOnlyWhileTheBaseLayerIsTooMuch) {
   run_for(1s, 30);
   EXPECT_DOUBLE_EQ(30 * governor.get_frame_fraction(), 20);
   EXPECT_EQ(governor.get_forwarded_layer_limit(), 1);
-  while (governor.get_frame_fraction() < 1) run_for(1ms, 12);
+  // The first whole sample after the backlog restores all frames.
+  for (const TimePoint deadline = now + 3s; remaining_work > 0us || !unread_frames.empty();) {
+    ASSERT_LT(now, deadline);
+    run_for(1ms, 12);
+  }
+  run_for(2 * CpuGovernor::min_sample_duration, 12);
+  EXPECT_EQ(governor.get_frame_fraction(), 1);
   EXPECT_EQ(governor.get_load(), RelayLoad::base_only_ratio);
   EXPECT_EQ(governor.get_layer_limit(), 1);
 }
