@@ -107,6 +107,18 @@ ImageLimits EffortController::get_image_limits() const {
           .is_voluntary = is_restricted() && !is_overloaded()};
 }
 
+void EffortController::check_frame_size(TimePoint now, const CapturedFrame& frame,
+                                        std::size_t max_sample_count) {
+  if (frame.is_subsampled) return;
+  std::size_t sample_count = 0;
+  for (const RigImage& image : frame.images) sample_count += image.depths.size();
+  const bool was_too_large = std::exchange(is_frame_too_large_, sample_count > max_sample_count);
+  if (!is_frame_too_large_ || was_too_large || level_ > last_fused_level) return;
+  level_ = last_fused_level + 1;
+  const Duration backoff = get_max_backoff(last_fused_level);
+  backoffs_[last_fused_level] = {backoff, now + backoff};
+}
+
 FrameParameters EffortController::start_frame(TimePoint now, const CapturedFrame& frame,
                                               int requested_layer_count, Duration socket_delay) {
   std::erase_if(pending_frames_, [&](const auto& entry) {

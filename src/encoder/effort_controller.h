@@ -36,6 +36,10 @@ class EffortController {
   // The sample counts are those of all rigs together.
   ImageLimits get_image_limits() const;
 
+  // Call this before start_frame(). The first frame with over max_sample_count samples ends fusion
+  // for one backoff. It would otherwise block the base layer for many
+  // frames before any delay is measured.
+  void check_frame_size(TimePoint now, const CapturedFrame& frame, std::size_t max_sample_count);
   // Returns the parameters for frame: at most requested_layer_count layers, at the current effort.
   // socket_delay is that of the RigSubscriber.
   FrameParameters start_frame(TimePoint now, const CapturedFrame& frame, int requested_layer_count,
@@ -80,6 +84,7 @@ class EffortController {
   std::optional<TimePoint> expiry_start_time_;  // Every base layer since then was of such a frame.
   Duration layer_wait_{};  // For how long frames have started since the last layer.
   TimePoint last_start_time_ = TimePoint::min();
+  bool is_frame_too_large_ = false;  // The last one with whole images.
   int requested_layer_count_ = max_layer_count;
   int full_layer_count_ = max_layer_count;
   std::uint32_t base_point_count_ = 0;

@@ -339,6 +339,7 @@ void EncoderNode::submit_frame(TimePoint now, RunningStage& stage, CapturedFrame
   const int layer_limit = encodes_unrequested_layers() || spool_needs_all_layers(stage.record.name)
                               ? max_layer_count
                               : get_layer_limit(publisher_.get_demand(stage.record.name));
+  stage.effort_controller.check_frame_size(now, frame, options_.max_fused_sample_count);
   FrameParameters parameters =
       stage.effort_controller.start_frame(now, frame, layer_limit, stage.rigs->get_socket_delay());
   const EffortController& effort = stage.effort_controller;

@@ -33,6 +33,8 @@ struct EncoderNodeOptions {
   TimebaseOptions timebase;
   MediaRecorder* spool = nullptr;  // Used while the cluster has an archive node.
   StandbyLayers standby_layers = StandbyLayers::Auto;
+  // See EffortController::check_frame_size().
+  std::size_t max_fused_sample_count = SIZE_MAX;
 };
 
 struct EncoderStageStatus {

@@ -58,6 +58,21 @@ class EffortControllerTest : public testing::Test {
   std::uint32_t base_point_count_ = 600;
 };
 
+TEST_F(EffortControllerTest, TheFirstOversizedFrameEndsFusionUntilAProbe) {
+  CapturedFrame frame;
+  frame.images.emplace_back().depths.resize(1000);
+  controller_.check_frame_size(now_, frame, 1000);
+  EXPECT_TRUE(has_full_effort());
+  controller_.check_frame_size(now_, frame, 999);
+  EXPECT_EQ(controller_.start_frame(now_, frame, max_layer_count, 0ms).layer_limit,
+            max_unfused_layer_count);
+  run_frames(1900ms, 10ms);
+  EXPECT_EQ(controller_.get_level(), max_common_effort_level);
+  run_frames(2s, 10ms);
+  controller_.check_frame_size(now_, frame, 999);
+  EXPECT_TRUE(has_full_effort());
+}
+
 TEST_F(EffortControllerTest, IgnoresRepeatedStalls) {
   for (int stall = 0; stall < 20; ++stall) {
     run_frames(300ms, 20ms);

@@ -111,6 +111,9 @@ StandbyLayers parse_standby_layers(std::string_view name) {
 // encoder much, so a small stage has none (journal/rig-reading.md).
 constexpr int max_small_stage_rig_count = 12;
 
+// Fusing and encoding these takes a core 50 to 100 ms.
+constexpr std::size_t max_fused_samples_per_thread = 500'000;
+
 int count_rigs(const Membership& membership, const StageName& stage) {
   return static_cast<int>(std::ranges::count_if(membership.nodes, [&](const NodeRecord& node) {
     return node.role == Role::Rig && node.stage == stage && node.has_images;
@@ -168,6 +171,9 @@ class EncoderRole {
                 .timebase = host.get_timebase_options(),
                 .spool = &spool_,
                 .standby_layers = parse_standby_layers(process_.get_node().encoder.standby_layers),
+                .max_fused_sample_count =
+                    max_fused_samples_per_thread *
+                    std::min(process_.get_node().encoder.thread_count, count_available_cores()),
             },
             [this](const StageRecord& stage) { return make_pipeline(stage); }) {}
 
