@@ -35,6 +35,9 @@ constexpr int min_misaligned_frame_count = 2;
 constexpr std::size_t min_match_count = 40;
 // Smaller changes are not applied, so that a surface at rest keeps its voxels and colors.
 constexpr double min_applied_shift_m = 0.0004;
+// A correction from one tile's samples is extrapolated to the whole stage, where its error is about
+// 1 mm. So it must be larger, unless the rig is misaligned.
+constexpr double min_applied_cropped_shift_m = 0.0012;
 constexpr double min_applied_log_gain = 0.008;
 // With larger pixels, a patch spans a limb's curvature, which biases the estimate. The smallest
 // applied shift of an aligned rig therefore grows by the excess.
@@ -278,7 +281,10 @@ class RigCalibrator::Implementation {
         correction.is_misaligned
             ? 0
             : pixel_size_sum_m / std::max(patch_count, 1.0) - max_unbiased_pixel_size_m;
-    if (squared_shift_sum > patch_count * std::pow(std::max(min_applied_shift_m, excess_m), 2))
+    const double min_shift_m = view.is_cropped && !correction.is_misaligned
+                                   ? min_applied_cropped_shift_m
+                                   : min_applied_shift_m;
+    if (squared_shift_sum > patch_count * std::pow(std::max(min_shift_m, excess_m), 2))
       copy_parameters(geometry, correction.geometry);
     const Parameters gains = color_.get_parameters(view.rig->index);
     if ((gains - to_parameters(correction.log_color_gains)).cwiseAbs().maxCoeff() >

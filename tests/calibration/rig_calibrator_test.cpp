@@ -6,6 +6,7 @@
 
 #include "calibration/background_model.h"
 #include "core/random.h"
+#include "scene/head_locator.h"
 #include "scene/scene_generator.h"
 
 namespace voxcast {
@@ -13,6 +14,23 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+
+// Returns the samples of a tile of 0.8 x 1.2 m that holds half of the performer at center.
+RigImage crop_to_tile(const RigImage& image, const std::array<float, 3>& center) {
+  PointCloud points;
+  unproject_rig_image(image, points);
+  RigImage output{image.calibration};
+  std::size_t index = 0;
+  for (const PixelRun run : image.runs) {
+    for (int offset = 0; offset < run.pixel_count; ++offset, ++index) {
+      if (std::abs(points[index].x - center[0] - 0.3) < 0.4 &&
+          std::abs(points[index].z - center[2]) < 0.6)
+        output.append_sample(run.first_column + offset, run.row, image.depths[index],
+                             image.colors[index]);
+    }
+  }
+  return output;
+}
 
 // Rigs that apply each proposed correction to their next image.
 struct CalibratedStage {
@@ -31,6 +49,7 @@ struct CalibratedStage {
     if (rig_index == covered_rig_index) image = {image.calibration};
     apply_correction(bumps[rig_index], image);
     apply_correction(corrections[rig_index], image);
+    if (tile_center) return crop_to_tile(image, *tile_center);
     return crop_volume_m ? crop_to_volume(image, *crop_volume_m, 0) : image;
   }
 
@@ -43,7 +62,7 @@ struct CalibratedStage {
       for (int rig = 0; rig < std::ssize(images); ++rig) {
         images[rig] = capture_image(rig);
         views.push_back(
-            {std::to_string(rig), &images[rig], corrections[rig], crop_volume_m.has_value()});
+            {std::to_string(rig), &images[rig], corrections[rig], crop_volume_m || tile_center});
       }
       misaligned_rigs.clear();
       defects.clear();
@@ -85,6 +104,7 @@ struct CalibratedStage {
   RigCalibrator calibrator;
   double time_s = 0;
   std::uint8_t min_color_value = 0;
+  std::optional<std::array<float, 3>> tile_center;
   int covered_rig_index = -1;
   std::optional<std::array<double, 3>> crop_volume_m;
   std::map<int, RigDefect> defects;  // In the last frame.
@@ -138,6 +158,21 @@ TEST(RigCalibratorTest, FindsOnlyABumpedCameraInATileThatOthersOcclude) {
   EXPECT_THAT(stage.calibrate_frames(6), IsEmpty());
   stage.crop_volume_m.reset();
   EXPECT_LT(stage.measure_errors(5).first, 4);
+}
+
+TEST(RigCalibratorTest, OneTileDoesNotMoveExactCameras) {
+  const SceneDescription description{
+      .seed = 1,
+      .segments = {{.motion = Motion::Dance, .performer_count = 5}},
+      .rig_count = 16,
+      .points_per_frame = 1'600'000,
+      .volume_m = {7, 7, 3},
+      .sensor = {.depth_noise_mm = 2, .color_noise_levels = 3, .dropout_fraction = 0.03}};
+  CalibratedStage stage(description);
+  stage.tile_center = HeadLocator(description).locate_head(0, 0);
+  EXPECT_THAT(stage.calibrate_frames(4, 0.6), IsEmpty());
+  for (const RigCorrection& correction : stage.corrections)
+    EXPECT_EQ(correction.geometry, RigCorrection().geometry);
 }
 
 TEST(RigCalibratorTest, CameraThatMovedTooFarStaysMisaligned) {
