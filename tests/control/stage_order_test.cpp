@@ -1,4 +1,5 @@
 #include "control/stage_fixture.h"
+#include "control/store_keys.h"
 
 // Random histories of one stage: commands, nodes that return with old disks, losses and rollbacks
 // of the store, a cluster time that leads the wall clock, and control nodes whose clocks differ.
@@ -57,6 +58,10 @@ class StageModel : private StageFixture {
   void synchronize_node(std::size_t index) {
     constexpr std::array roles = {Role::Encoder, Role::Encoder, Role::Relay, Role::Archive};
     start_node(roles[index], "node-" + std::to_string(index), disks_[index], 1s);
+    // A node that kept returning its commands would append to the log again.
+    const std::string log_end = stores.back().entries.at(store_keys::log_end_key).value;
+    clock.advance_by(1s);
+    EXPECT_EQ(stores.back().entries.at(store_keys::log_end_key).value, log_end);
     disks_[index] = stop_last_node();
   }
 
