@@ -1,6 +1,7 @@
 """Reads the archive through `voxcast replay`, and hashes the exported bytes itself (docs/bitstream.md)."""
 
 import ctypes
+import io
 import itertools
 import json
 import os
@@ -9,8 +10,10 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from frame_records import read_frame, read_varint
+
 FILE_HEADER_SIZE, RECORD_SIZE_SIZE, RECORD_CHECKSUM_SIZE = 8, 4, 8
-FRAME_RECORD_TYPE, CAPTURE_TIME_OFFSET = 1, 9
+FRAME_RECORD_TYPE, TILED_FRAME_RECORD_TYPE, CAPTURE_TIME_OFFSET = 1, 4, 9
 ON_AIR_EXPORT_COMMAND = ["replay", "export", "--allow-gaps"]
 EXPORT_COMMAND = [*ON_AIR_EXPORT_COMMAND, "--include-off-air"]
 EXPORT_DURATION_US = 1_000_000  # Any second may start a new show.
@@ -32,6 +35,23 @@ def parse_signed_varint(data):
     return (value >> 1) ^ -(value & 1)
 
 
+def hash_frame_record(body):
+    """The hash of a frame with tiles is that of the hashes of the frame and of each tile."""
+    if body[0] == FRAME_RECORD_TYPE:
+        return compute_xxh3(body[1:], len(body) - 1)
+    stream = io.BytesIO(body)
+    stream.read(1)
+
+    def hash_next_frame():
+        start = stream.tell()
+        read_frame(stream, body)
+        return struct.pack("<Q", compute_xxh3(body[start : stream.tell()], stream.tell() - start))
+
+    hashes = hash_next_frame()
+    hashes += b"".join(hash_next_frame() for _ in range(read_varint(stream)))
+    return compute_xxh3(hashes, len(hashes))
+
+
 def hash_frame_records(contents):
     """Yields (capture_time_us, hash) for each frame of a .vxc file."""
     offset = FILE_HEADER_SIZE
@@ -39,8 +59,8 @@ def hash_frame_records(contents):
         (size,) = struct.unpack_from("<I", contents, offset)
         body = contents[offset + RECORD_SIZE_SIZE : offset + RECORD_SIZE_SIZE + size]
         offset += RECORD_SIZE_SIZE + size + RECORD_CHECKSUM_SIZE
-        if body[0] == FRAME_RECORD_TYPE:
-            yield parse_signed_varint(body[CAPTURE_TIME_OFFSET:]), f"{compute_xxh3(body[1:], size - 1):016x}"
+        if body[0] in [FRAME_RECORD_TYPE, TILED_FRAME_RECORD_TYPE]:
+            yield parse_signed_varint(body[CAPTURE_TIME_OFFSET:]), f"{hash_frame_record(body):016x}"
 
 
 def export_hashes(cluster, stage, command=EXPORT_COMMAND):

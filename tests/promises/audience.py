@@ -11,6 +11,7 @@ from source_pattern import compile_pattern
 
 TICKET_LIFETIME_S = 15  # Most failovers and stage switches then happen with an expired ticket.
 DISPLAY_DELAY_S = 0.025  # Some viewers ask for the frame of a predicted display time, as in OpenXR.
+MAX_MBPS = 1.5  # Of the ticket of viewer 1 in a profile with the feature "viewings".
 LINK_FIELDS = ["downlink_mbps", "uplink_mbps", "delay_s", "jitter_s", "loss", "buffer_kib"]
 LINKS = {
     "loopback": None,
@@ -33,6 +34,7 @@ class Viewer:
         self.link = list(LINKS)[index // 2 % len(LINKS)] if recorder.profile.has_links else "loopback"
         self.transport = "browser" if is_browser else "websocket" if index % 5 == 4 else "auto"
         self.name = f"viewer-{index}-{self.transport}-{self.link}-{'crew' if self.is_crew else 'audience'}"
+        self.max_mbps = MAX_MBPS if index == 1 and "viewings" in recorder.profile.features else None
         self.link_path = recorder.output_directory / f"link-{index}.json"
         command = self.build_browser_command() if is_browser else self.build_native_command()
         self.address_change_count = 0
@@ -43,10 +45,11 @@ class Viewer:
         self.process = recorder.start_client(self.name, *command)
 
     def get_properties(self):
-        return {key: getattr(self, key) for key in ["name", "stage_indexes", "is_crew", "link", "transport"]}
+        return {key: getattr(self, key) for key in ["name", "stage_indexes", "is_crew", "link", "transport", "max_mbps"]}
 
     def issue_ticket(self, lifetime_s):
         options = [f"--stage=stage-{index}" for index in self.stage_indexes] + ["--crew"] * self.is_crew
+        options += [f"--id={self.name}"] + ([f"--max-mbps={self.max_mbps}"] if self.max_mbps else [])
         return self.recorder.cluster.issue_ticket("--valid-for", lifetime_s if self.recorder.has_expiring_tickets else "1d", *options)
 
     def build_native_command(self):
@@ -59,6 +62,7 @@ class Viewer:
             "stage": f"stage-{self.stage_indexes[0]}",
             "transport": self.transport,
             "display_delay_s": DISPLAY_DELAY_S if self.index % 4 == 1 else 0,
+            "has_tiles": "tiles" in self.recorder.profile.features,
         }
         if self.recorder.other_library_path and self.index % 2 == 0:
             options["library_path"] = self.recorder.other_library_path

@@ -7,7 +7,9 @@ import sys
 from pathlib import Path
 
 import checks
+import feature_checks
 from fault_cluster import enter_cluster_network
+from feature_mutations import check_feature_mutations
 from mutations import check_mutations
 from record_run import RunRecorder, load_record
 from sequences import PROFILES
@@ -49,14 +51,14 @@ def main():
         if output_directory.exists():
             parser.error(f"output_directory {output_directory} exists")
         enter_cluster_network()
-        edge_length = FULL_EDGE_LENGTH if arguments.full_size else SMALL_EDGE_LENGTH
+        edge_length = FULL_EDGE_LENGTH if arguments.full_size or "tiles" in PROFILES[arguments.profile].features else SMALL_EDGE_LENGTH
         recorder = RunRecorder(output_directory, arguments.profile, arguments.seed, edge_length, arguments.other_library)
         recorder.record_run(arguments.duration, has_browser=not arguments.no_browser)
 
     record = load_record(output_directory)
     print_summary(record)
     violation_count = 0
-    for check in [*checks.CHECKS, check_mutations]:
+    for check in [*checks.CHECKS, *feature_checks.list_checks(record), check_mutations, check_feature_mutations]:
         violations = list(check(record))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)} violations", *violations[:MAX_PRINTED_VIOLATION_COUNT], sep="\n  ")

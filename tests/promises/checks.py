@@ -58,12 +58,13 @@ def has_exact_base_colors(record, frame):
 
 
 def has_source_geometry(record, frame):
-    missing_fraction = MAX_SUBSAMPLED_MISSING_FRACTION if frame["layer_count"] <= MAX_SUBSAMPLED_LAYER_COUNT else 0
+    may_be_subsampled = frame["layer_count"] <= MAX_SUBSAMPLED_LAYER_COUNT or frame.get("is_compared_by_cell")
+    missing_fraction = MAX_SUBSAMPLED_MISSING_FRACTION if may_be_subsampled else 0
     return frame["wrong_point_count"] == 0 and frame["missing_voxel_count"] <= missing_fraction * record["voxel_count"]
 
 
 def has_source_colors(record, frame):
-    has_coarse_colors = frame["layer_count"] in COARSE_COLOR_LAYER_COUNTS or ends_with_geometry(record, frame)
+    has_coarse_colors = frame["layer_count"] in COARSE_COLOR_LAYER_COUNTS or ends_with_geometry(record, frame) or frame.get("is_compared_by_cell")
     return frame["color_mean_square_error"] <= (MAX_BASE_COLOR_MEAN_SQUARE_ERROR if has_coarse_colors else MAX_COLOR_MEAN_SQUARE_ERROR)
 
 
@@ -108,7 +109,7 @@ def is_spooled(record, frame):
 
 def lacks_color_track(record, frame):
     """True for geometry with the colors of a lower rung."""
-    return ends_with_geometry(record, frame) and frame["color_mean_square_error"] > MAX_COLOR_MEAN_SQUARE_ERROR
+    return ends_with_geometry(record, frame) and not frame.get("is_compared_by_cell") and frame["color_mean_square_error"] > MAX_COLOR_MEAN_SQUARE_ERROR
 
 
 def compare_checksums(record):

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <fstream>
 #include <iostream>
+#include <map>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -48,25 +50,46 @@ bool has_variant(const Layers& layers, Variant variant) {
          variant.upsampling_depth <= layers[variant.top_index]->role.upsampling_depth;
 }
 
-class VariantDecoder {
- public:
-  Status read_frames(const char* path) {
-    std::ifstream input(path, std::ios::binary);
-    Result<VxcReader> reader = VxcReader::open(input);
-    VOXCAST_RETURN_IF_ERROR(reader);
-    while (true) {
-      const Result<VxcRecord> record = reader->read_record();
-      VOXCAST_RETURN_IF_ERROR(record);
-      if (std::holds_alternative<VxcEnd>(*record)) return {};
-      if (const auto* layers = std::get_if<Layers>(&*record)) frames_.push_back(*layers);
+// The frames of one tile, or of the whole stage.
+struct Stream {
+  std::vector<Layers> frames;
+  std::vector<Layers> stage_frames;  // Of a tile: the whole stage's layers for each of frames.
+};
+
+// Key 0 has the frames of the whole stage, and each other key is the stream id of a tile.
+Result<std::map<StreamId, Stream>> read_streams(const char* path) {
+  std::ifstream input(path, std::ios::binary);
+  Result<VxcReader> reader = VxcReader::open(input);
+  VOXCAST_RETURN_IF_ERROR(reader);
+  std::map<StreamId, Stream> streams;
+  while (true) {
+    const Result<VxcRecord> record = reader->read_record();
+    VOXCAST_RETURN_IF_ERROR(record);
+    if (std::holds_alternative<VxcEnd>(*record)) return streams;
+    if (const auto* layers = std::get_if<Layers>(&*record)) streams[0].frames.push_back(*layers);
+    if (const auto* frame = std::get_if<VxcTiledFrame>(&*record)) {
+      streams[0].frames.push_back(frame->layers);
+      for (const Layers& tile : frame->tiles) {
+        Stream& stream = streams[tile[0]->frame_id.stream_id];
+        stream.frames.push_back(tile);
+        stream.stage_frames.push_back(frame->layers);
+      }
     }
   }
+}
+
+// A tile is decoded over the base layer, without the other tiles.
+class VariantDecoder {
+ public:
+  explicit VariantDecoder(Stream stream)
+      : frames_(std::move(stream.frames)), stage_frames_(std::move(stream.stage_frames)) {}
 
   Status decode_frames(Variant variant, VariantCallback report_variant) {
     for (std::size_t index = 0; index < frames_.size(); ++index) {
       if (!has_variant(frames_[index], variant)) continue;
       VOXCAST_RETURN_IF_ERROR(decode_frame(index, variant));
-      report_variant(frames_[index][0]->frame_id.capture_time.time_since_epoch().count(),
+      const Layers& stage_layers = stage_frames_.empty() ? frames_[index] : stage_frames_[index];
+      report_variant(stage_layers[0]->frame_id.capture_time.time_since_epoch().count(),
                      variant.top_index + 1, points_.data(), static_cast<int>(points_.size()));
     }
     return {};
@@ -91,17 +114,20 @@ class VariantDecoder {
         VOXCAST_RETURN_IF_ERROR(decode_frame(frame_index - 1, reference, true));
     }
     frame.upsampling_depths.emplace().fill(static_cast<std::uint8_t>(variant.upsampling_depth));
-    return decoder_.decode(frame, points_);
+    if (stage_frames_.empty()) return decoder_.decode(frame, points_);
+    FrameUnits stage_frame = make_frame_units(stage_frames_[frame_index], Form::Key, 1);
+    stage_frame.upsampling_depths.emplace().fill(0);
+    stage_frame.tiles.push_back(std::move(frame));
+    return decoder_.decode(stage_frame, points_);
   }
 
-  std::vector<Layers> frames_;
+  std::vector<Layers> frames_, stage_frames_;
   FrameDecoder decoder_;
   PointCloud points_;
 };
 
-Status decode_file(const char* path, VariantCallback report_variant) {
-  VariantDecoder decoder;
-  VOXCAST_RETURN_IF_ERROR(decoder.read_frames(path));
+Status decode_stream(Stream stream, VariantCallback report_variant) {
+  VariantDecoder decoder(std::move(stream));
   for (int top_index = 0; top_index < max_layer_count; ++top_index) {
     for (int track_index = 0; track_index <= top_index; ++track_index) {
       for (int depth = 0; depth <= max_upsampling_depth; ++depth) {
@@ -111,6 +137,14 @@ Status decode_file(const char* path, VariantCallback report_variant) {
       }
     }
   }
+  return {};
+}
+
+Status decode_file(const char* path, VariantCallback report_variant) {
+  Result<std::map<StreamId, Stream>> streams = read_streams(path);
+  VOXCAST_RETURN_IF_ERROR(streams);
+  for (auto& [stream_id, stream] : *streams)
+    VOXCAST_RETURN_IF_ERROR(decode_stream(std::move(stream), report_variant));
   return {};
 }
 

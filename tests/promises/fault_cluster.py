@@ -42,6 +42,13 @@ def run_ip(arguments):
     subprocess.run(["ip", *arguments.split()], check=True)
 
 
+def set_affinity(pids, cores):
+    for pid in pids:
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(ProcessLookupError):  # The thread has exited since.
+                os.sched_setaffinity(int(thread_id), cores)
+
+
 def unshare_network():
     if CDLL(None).unshare(CLONE_NEWNET) != 0:
         raise PermissionError("creating a network namespace requires root")
@@ -124,13 +131,16 @@ class FaultCluster:
             case ["rig", index]:
                 settings = {"stage": f"stage-{index}", "images": "recording", "images_path": f"input/stage-{index}"}
                 return settings | {"audio": "file", "audio_path": f"input/stage-{index}.wav"}
+            case ["encoder", _] if "tiles" in profile.features:
+                return {"thread_count": 1}  # Too few for a frame of full size.
             case ["relay", index]:
                 settings = {"web_listen": self.get_address(node, WEB_PORT_INDEX), "egress_mbps": profile.egress_mbps}
                 return settings | {"region": f"region-{int(index) % profile.region_count}", "thread_count": 1 + int(index) // 2 % 2}
         return {}
 
     def format_config(self, profile):
-        lines = [f"[stages.{stage}]" for stage in [*self.stages, "stage-probe"]]
+        stage_settings = "\nrewind = true" if "rewind" in profile.features else ""
+        lines = [f"[stages.{stage}]{stage_settings}" for stage in [*self.stages, "stage-probe"]]
         for node in [node for node in self.nodes if node not in self.enrolled_relays]:
             settings = {"role": node.split("-")[0], "listen": self.get_address(node)} | self.get_role_settings(node, profile)
             lines += [f"[nodes.{node}]", *(f"{key} = {value!r}" for key, value in settings.items())]
@@ -193,6 +203,14 @@ class FaultCluster:
 
     def list_nodes(self, *roles):
         return [node for node in self.nodes if node.startswith(roles)]
+
+    def request_tiles(self):
+        """Confines the base encoders of stage-0 to one core, so that they need tiles. Returns the encoders that publish one."""
+        status, cores = json.loads(self.run_command("status", "--json").stdout), sorted(os.sched_getaffinity(0))
+        for node in self.list_nodes("encoder"):
+            set_affinity([self.processes[node].pid], cores[:1] if node in status["stages"][0]["encoders"] else cores[1:])
+        stages = [stage for node in status["nodes"] if node["role"] == "encoder" for stage in node.get("stages", []) if stage.get("tile_count")]
+        return sorted({tile["name"] for stage in stages for tile in stage["tiles"] if tile["point_count"] > 0})
 
     def wait_until_ready(self, nodes):
         def are_ready():
@@ -268,13 +286,6 @@ class FaultCluster:
     @contextlib.contextmanager
     def share_one_core(self, nodes, busy_process_count):
         """Confines the nodes to a core that also runs busy_process_count busy loops, at their own priority."""
-
-        def set_affinity(pids, cores):
-            for pid in pids:
-                for thread_id in os.listdir(f"/proc/{pid}/task"):
-                    with contextlib.suppress(ProcessLookupError):  # The thread has exited since.
-                        os.sched_setaffinity(int(thread_id), cores)
-
         cores, node_pids = sorted(os.sched_getaffinity(0)), [self.processes[node].pid for node in nodes]
         with contextlib.ExitStack() as stack:
             for _ in range(busy_process_count):

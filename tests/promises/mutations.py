@@ -215,13 +215,18 @@ MUTATIONS = {
 }
 
 
-def check_mutations(record):
-    """Yields a message for each mutation that causes no new violation."""
-    assert set(MUTATIONS.values()) == set(checks.CHECKS), "each check requires a mutation"
-    record = record | {"viewers": list_admitted_viewers(record)[:1]}
+def list_undetected_mutations(record, mutations):
+    """Yields a message for each mutation that causes no new violation of its check."""
     serialized_record = pickle.dumps(record)  # Ten times faster than copy.deepcopy().
-    for mutate_record, check in MUTATIONS.items():
+    for mutate_record, check in mutations.items():
         mutated_record = pickle.loads(serialized_record)
         mutate_record(mutated_record)
         if not set(check(mutated_record)) - set(check(record)):
             yield f"{check.__name__} does not detect {mutate_record.__name__}"
+
+
+def check_mutations(record):
+    assert set(MUTATIONS.values()) == set(checks.CHECKS), "each check requires a mutation"
+    viewer = list_admitted_viewers(record)[0]
+    viewer = viewer | {"frame": [frame | {"is_compared_by_cell": False} for frame in viewer["frame"]]}  # The mutations set layer_count.
+    yield from list_undetected_mutations(record | {"viewers": [viewer], "shifted_viewers": []}, MUTATIONS)

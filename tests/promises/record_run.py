@@ -16,10 +16,11 @@ from references import find_exact_frames
 from sequences import COMMON_SEQUENCES, PROFILES
 from source_pattern import SourcePattern, compile_pattern, write_tone
 from spool_reader import export_spools
-from timeline import convert_capture_time
+from timeline import assign_frames_to_seeks, convert_capture_time
 
 ARCHIVE_SAMPLE_COUNT = 10
-EVENT_KINDS = ["frame", "audio", "state", "stall", "switch_stage"]
+MAX_REPORT_DELAY_S = 4
+EVENT_KINDS = ["frame", "audio", "state", "stall", "switch_stage", "cue", "control", "traffic"]
 
 
 class RunRecorder:
@@ -33,9 +34,10 @@ class RunRecorder:
         self.pattern = SourcePattern(self.pattern_path, edge_length)
         self.record = {"profile": profile_name, "seed": seed, "voxel_count": edge_length**2, "encoder_count": self.profile.encoder_count}
         self.record |= {key: [] for key in ["viewers", "faults", "off_air", "replays", "verifications", "errors"]}
-        self.record |= {"ticket_trials": [], "on_air_exports": []}
+        self.record |= {"ticket_trials": [], "on_air_exports": [], "features": self.profile.features}
+        self.record |= {key: [] for key in ["shifted_viewers", "cues", "tile_counts"]}
         self.clients = contextlib.ExitStack()
-        self.native_viewers, self.browsers = [], []
+        self.native_viewers, self.shifted_viewers, self.browsers = [], [], []
         for stage_index, stage in enumerate(self.cluster.stages):
             self.pattern.write_frames(self.cluster.directory / "input" / stage, stage_index)
             write_tone(self.cluster.directory / f"input/{stage}.wav", stage_index)
@@ -63,6 +65,9 @@ class RunRecorder:
             wait_until(lambda: '"frame"' in path.read_text(), "a browser frame")
         self.native_viewers = [Viewer(self, index) for index in range(self.profile.viewer_count)]
         self.record["viewers"] = [viewer.get_properties() for viewer in self.native_viewers + self.browsers]
+        first_index = self.profile.viewer_count + 3
+        self.shifted_viewers = [Viewer(self, first_index + index) for index in range(self.profile.shifted_viewer_count)]
+        self.record["shifted_viewers"] = [viewer.get_properties() for viewer in self.shifted_viewers]
 
     @contextlib.contextmanager
     def record_fault(self, nodes, fault, is_outage=False):
@@ -164,13 +169,18 @@ class RunRecorder:
         reports = [report for reports in load_reports(self.output_directory).values() for report in reports]
         samples = random.Random(self.seed).sample(reports, ARCHIVE_SAMPLE_COUNT)
         record["archived_frames"] = [compare_archived_frame(cluster, self.pattern, report) for report in samples]
-        events = [event for viewer in record["viewers"] for event in load_events(self.output_directory, viewer)]
+        events = [event for viewer in record["viewers"] + record["shifted_viewers"] for event in load_events(self.output_directory, viewer)]
         frames = [event for event in events if event["kind"] == "frame"]
         (directory := cluster.directory / "exports").mkdir()
         exports = [item for replay in record["replays"][-len(cluster.stages) :] for item in export_seconds(cluster, replay, directory)]
         record["archived_frames"] += compare_exported_frames(cluster, self.pattern, exports)
         paths = export_spools(cluster, directory) if "spool_interval" in record else []
         record["exact_frames"] = find_exact_frames(self.pattern, [*paths, *(path for path, _ in exports)], frames)
+
+    def record_viewings(self):
+        time.sleep(MAX_REPORT_DELAY_S)
+        for viewer in self.record["viewers"]:
+            viewer["report"] = json.loads(self.cluster.run_command("report", "ticket", viewer["name"], "--json").stdout)
 
     def record_show(self, duration_s):
         self.record |= {"start": time.time(), "end": time.time() + duration_s}
@@ -196,6 +206,8 @@ class RunRecorder:
                 time.sleep(3)  # Lets the archive report the last displayed frames.
                 self.clients.close()
                 self.cluster.stop_nodes(self.cluster.list_nodes("rig"))  # Frees the CPU for decoding.
+                if "viewings" in self.profile.features:
+                    self.record_viewings()
                 self.record_final_archive()
             self.record_restore(report_counts)
         finally:
@@ -219,11 +231,13 @@ def load_record(directory):
     lines = (directory / f"cluster/logs/{PROBE_NODE}.log").read_text().splitlines()
     exposures = [json.loads(line) for line in lines if '"exposure"' in line]
     record["exposures"] = [(exposure["capture_time_us"], exposure["time"]) for exposure in exposures]
-    for viewer in record["viewers"] + [viewer for trial in record["ticket_trials"] for viewer in trial["viewers"]]:
+    for viewer in record["viewers"] + record["shifted_viewers"] + [viewer for trial in record["ticket_trials"] for viewer in trial["viewers"]]:
         events = load_events(directory, viewer)
         for event in events:
             event.pop("tile_checksums", None)
             if "capture_time_us" in event:
                 event["capture_time"] = convert_capture_time(record, event["capture_time_us"])
         viewer |= {kind: [event for event in events if event["kind"] == kind] for kind in EVENT_KINDS}
+    for viewer in record["shifted_viewers"]:
+        assign_frames_to_seeks(viewer["frame"])
     return record

@@ -14,7 +14,7 @@ from ctypes import byref, c_char, c_char_p, c_double, c_float, c_int, c_int64, c
 
 from source_pattern import SourcePattern, identify_tone
 
-STATE_NAMES = ["connecting", "playing", "full", "interrupted", "off_air", "ended", "denied"]
+STATE_NAMES = ["connecting", "playing", "full", "interrupted", "off_air", "ended", "denied", "too_far", "paused", "buffering", "no_recording"]
 TICK_INTERVAL_S = 0.01
 AUDIO_FRAMES_PER_TICK = 480
 MIN_STALL_S = 0.03
@@ -39,10 +39,25 @@ class ViewerStatus(ctypes.Structure):
     _fields_ = [
         ("state", c_int),
         ("unused_32_bit_fields", c_uint32 * 5),
-        ("unused_64_bit_fields", c_int64 * 7),
+        ("received_byte_count", c_int64),
+        ("unused_64_bit_fields", c_int64 * 6),
         ("stage", c_char * 65),
         ("relay", c_char * 65),
         ("last_error", c_char * 256),
+    ]
+
+
+class Cue(ctypes.Structure):
+    _fields_ = [("capture_time_us", c_int64), ("end_time_us", c_int64), ("is_replaced", c_int), ("channel", c_char * 33), ("text", c_char * 513)]
+
+
+class Timeline(ctypes.Structure):
+    _fields_ = [
+        ("is_live", c_int),
+        ("unused_32_bit_fields", c_int * 2),
+        ("seek_count", c_uint32),
+        ("start_time_us", c_int64),
+        ("unused_64_bit_fields", c_int64 * 2),
     ]
 
 
@@ -57,11 +72,34 @@ def apply_commands(library, viewer):
             library.voxcast_viewer_switch_stage(viewer, f"stage-{value}".encode())
         elif command == "set_head_pose":
             library.voxcast_viewer_set_head_pose(viewer, value and (c_float * len(value))(*value))
-        else:
+        elif command == "set_bandwidth_limit":
             library.voxcast_viewer_set_bandwidth_limit(viewer, c_double(value))
+        else:
+            print_event("control", time.time(), command=command, value=value)
+            if command == "seek":
+                library.voxcast_viewer_seek(viewer, 0, c_int64(int(value * 1e6)))
+            elif command == "set_paused":
+                library.voxcast_viewer_set_paused(viewer, value)
+            else:
+                library.voxcast_viewer_go_live(viewer)
 
 
-def record_events(library, viewer, pattern, display_delay_s):
+def read_timeline(library, viewer):
+    timeline = Timeline()
+    library.voxcast_viewer_get_timeline(viewer, byref(timeline))
+    return {key: getattr(timeline, key) for key in ["is_live", "seek_count", "start_time_us"]}
+
+
+def record_cues(library, viewer, now, frame):
+    cue = Cue()
+    while library.voxcast_viewer_poll_cue(viewer, byref(cue)):
+        fields = {"channel": cue.channel.decode(), "text": cue.text.decode(), "frame_capture_time_us": frame.capture_time_us}
+        print_event("cue", now, capture_time_us=cue.capture_time_us, **fields, **read_timeline(library, viewer))
+
+
+def record_events(library, viewer, pattern, display_delay_s, has_tiles):
+    has_cues_and_timeline = hasattr(library, "voxcast_viewer_poll_cue")  # Since release 0.3.0.
+    traffic_time = 0
     frame, status, samples = Frame(), ViewerStatus(), (c_float * (2 * AUDIO_FRAMES_PER_TICK))()
     previous_status = None
     tick_time = time.time()
@@ -73,9 +111,15 @@ def record_events(library, viewer, pattern, display_delay_s):
             tick_time = now
         display_time_us = c_int64(display_delay_s and int((time.clock_gettime(time.CLOCK_BOOTTIME) + display_delay_s) * 1e6))
         if library.voxcast_viewer_get_frame(viewer, display_time_us, byref(frame)):
-            fields = pattern.compare_frame(c_void_p(frame.points), frame.point_count, frame.layer_count)
+            fields = read_timeline(library, viewer) if has_cues_and_timeline else {}
+            # Any tile of an incomplete frame may be missing, so only the base layer's cells must be exact.
+            is_compared_by_cell = has_tiles and frame.point_count != pattern.edge_length**2
+            fields |= pattern.compare_frame(c_void_p(frame.points), frame.point_count, 1 if is_compared_by_cell else frame.layer_count)
+            fields |= {"layer_count": frame.layer_count, "is_compared_by_cell": is_compared_by_cell}
             fields |= {"age_us": frame.age_us, "display_delay_s": display_delay_s}
             print_event("frame", now, return_time=time.time(), capture_time_us=frame.capture_time_us, **fields)
+        if has_cues_and_timeline:
+            record_cues(library, viewer, now, frame)
         audio_time_us = library.voxcast_viewer_pull_audio(viewer, c_int64(0), samples, c_int64(AUDIO_FRAMES_PER_TICK))
         if (stage_index := identify_tone(samples[::2])) is not None:
             print_event("audio", now, capture_time_us=audio_time_us, stage_index=stage_index)
@@ -84,6 +128,9 @@ def record_events(library, viewer, pattern, display_delay_s):
             previous_status = (status.state, status.relay)
             fields = {"relay": status.relay.decode(), "error": status.last_error.decode()}
             print_event("state", now, state=STATE_NAMES[status.state], **fields)
+        if now > traffic_time + 1:
+            traffic_time = now
+            print_event("traffic", now, received_byte_count=status.received_byte_count)
         tick_time += TICK_INTERVAL_S
         time.sleep(max(0, tick_time - time.time()))
 
@@ -105,7 +152,7 @@ def main():
     library, viewer = connect_viewer(arguments)
     threading.Thread(target=apply_commands, args=(library, viewer), daemon=True).start()
     pattern = SourcePattern(arguments["pattern_path"], arguments["edge_length"])
-    record_events(library, viewer, pattern, arguments["display_delay_s"])
+    record_events(library, viewer, pattern, arguments["display_delay_s"], arguments.get("has_tiles", False))
 
 
 if __name__ == "__main__":

@@ -21,11 +21,11 @@ def parse_tile_checksums(frame):
 
 
 def consists_of_variants(frame, variants):
-    """The layer_count of a frame with several slices is that of its finest, so each tile may be on a lower rung."""
+    """The layer_count of a frame with several slices is that of its finest, or one less. Each tile may be on a lower rung."""
     if get_frame_key(frame) in map(get_frame_key, variants):
         return True
     tiles = set(parse_tile_checksums(frame))
-    lower_variants = [variant for variant in variants if variant["layer_count"] <= frame["layer_count"]]
+    lower_variants = [variant for variant in variants if variant["layer_count"] <= frame["layer_count"] + 1]
     return bool(tiles) and not tiles.difference(*map(parse_tile_checksums, lower_variants))
 
 

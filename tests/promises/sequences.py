@@ -7,6 +7,7 @@ import contextlib
 import dataclasses
 import itertools
 import math
+import re
 import shutil
 import time
 
@@ -67,6 +68,28 @@ def fail_storage(recorder, generator):
                 recorder.record_replay(generator.choice(recorder.cluster.stages))
                 time.sleep(generator.uniform(0, 3))
         yield wait_until(recorder.verify_three_copies, "three copies of every segment")
+
+
+def fail_collectors(recorder, generator):
+    """Each archive node in turn fails, and then loses its disk."""
+    for node, fault in zip(cycle_shuffled(generator, recorder.cluster.list_nodes("archive")), cycle_shuffled(generator, PROCESS_FAULTS)):
+        for next_fault in [fault, "empty_disk"]:
+            with recorder.record_fault([node], next_fault):
+                time.sleep(generator.choice([0.3, 3]))
+        wait_until(recorder.verify_three_copies, "three copies of every segment")
+        yield time.sleep(generator.uniform(3, 4))
+
+
+def fail_tiled_stage(recorder, generator):
+    """Alternates between a tile's encoder, another encoder and a relay, each while the stage has tiles."""
+    cluster = recorder.cluster
+    for role, fault in zip(itertools.cycle(["tile", "encoder", "tile", "relay"]), cycle_shuffled(generator, [*OUTAGE_FAULTS, "drain"])):
+        tile_encoders = wait_until(cluster.request_tiles, "a published tile")
+        recorder.record["tile_counts"].append(len(tile_encoders))
+        nodes = tile_encoders if role == "tile" else [node for node in cluster.list_nodes(role) if node not in tile_encoders]
+        with recorder.record_fault([generator.choice(nodes)], fault):
+            time.sleep(generator.choice([0.3, 2.5, 3]))
+        yield time.sleep(generator.uniform(1, 3))
 
 
 def fail_machines(recorder, generator):
@@ -271,6 +294,32 @@ def change_views(recorder, generator):
         yield time.sleep(generator.uniform(0, 0.3))
 
 
+def send_cues(recorder, generator):
+    """Delays move some cues into and out of off-air intervals."""
+    for index in itertools.count():
+        cue = {"text": f"cue {index} \u266b" + "x" * generator.choice([0, 0, 60, 200]), "channel": f"channel-{generator.randrange(3)}"}
+        options = ["--duration", generator.choice([0, 1, 5]), "--delay", generator.choice([0.2, 0.2, 1, 3])]
+        result = recorder.cluster.run_command("cue", cue["text"], "--stage=stage-0", "--channel", cue["channel"], *options)
+        result.check_returncode()
+        recorder.record["cues"].append(cue | {"capture_time_us": int(max(re.findall(r"\d+", result.stdout), key=len)), "time": time.time()})
+        yield time.sleep(generator.uniform(0.2, 0.8))
+
+
+def control_playback(recorder, generator):
+    """Each time-shifted viewer seeks to any part of the show, pauses, or returns to live."""
+    for viewer in itertools.cycle(recorder.shifted_viewers):
+        match generator.choice(["seek", "seek", "seek", "set_paused", "go_live"]):
+            case "seek":
+                viewer.send_command("seek", generator.uniform(0, time.time() - recorder.record["start"] + 4))
+            case "set_paused":
+                viewer.send_command("set_paused", True)
+                time.sleep(generator.uniform(0.1, 1.5))
+                viewer.send_command("set_paused", False)
+            case "go_live":
+                viewer.send_command("go_live", None)
+        yield time.sleep(generator.uniform(0.5, 2.5))
+
+
 def switch_stages(recorder, generator):
     """Also requests stages that the ticket does not allow, and one that does not exist."""
     for viewer in cycle_shuffled(generator, recorder.native_viewers[2:] + recorder.browsers):
@@ -302,6 +351,8 @@ class Profile:
     has_links: bool = False
     has_remote_venue: bool = False  # The venue accepts no TCP connection, and all relays but one enroll themselves.
     spool_faults: tuple = tuple(PROCESS_FAULTS)  # For fail_encoders_without_archive().
+    features: tuple = ()  # Keys of feature_checks.CHECKS.
+    shifted_viewer_count: int = 0
 
 
 COMMON_SEQUENCES = [suspend_viewers, change_views]
@@ -331,6 +382,12 @@ PROFILES = {
     ),
     "venue": Profile([*SINGLE_FAULT_SEQUENCES, share_and_revoke_tickets], viewer_count=6, has_remote_venue=True),
     "venue_backfill": Profile([fail_encoders_without_archive, change_stage_states], viewer_count=6, has_remote_venue=True),
+    "cues": Profile([*SINGLE_FAULT_SEQUENCES, send_cues, change_links], has_links=True, features=("cues",)),
+    "rewind": Profile(
+        [*SINGLE_FAULT_SEQUENCES, send_cues, control_playback], viewer_count=4, shifted_viewer_count=5, features=("cues", "rewind")
+    ),
+    "viewings": Profile([fail_single_nodes, fail_collectors, change_stage_states], viewer_count=8, features=("viewings",)),
+    "tiles": Profile([fail_tiled_stage, change_stage_states], encoder_count=7, relay_count=3, viewer_count=3, features=("tiles",)),
     "rollback": Profile([lose_etcd_while_off_air], viewer_count=6),
     "off_air": Profile([restart_while_off_air], viewer_count=6),
 }

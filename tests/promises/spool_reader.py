@@ -5,49 +5,15 @@ import io
 import struct
 
 from archive_reader import FRAME_RECORD_TYPE
+from frame_records import read_frame, read_varint
 
-SEGMENT_HEADER_SIZE, STREAM_ID_SIZE, POINT_SIZE_SIZE, BOUNDS_SIZE = 8, 8, 4, 24
-VXC_HEADER = b"\x89VXC" + struct.pack("<I", 2)
+SEGMENT_HEADER_SIZE = 8
+VXC_HEADER = b"\x89VXC" + struct.pack("<I", 3)
 END_RECORD_TYPE = 0
-OMITTED_LAYER = b"\0"
 
 compute_seeded_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 compute_seeded_xxh3.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
 compute_seeded_xxh3.restype = ctypes.c_uint64
-
-
-def read_varint(stream):
-    value = shift = 0
-    while (byte := stream.read(1)[0]) >= 0x80:
-        value, shift = value | (byte & 0x7F) << shift, shift + 7
-    return value | byte << shift
-
-
-def read_layer_key_forms(stream, contents):
-    """Reads one layer of a frame record, and returns it without delta payloads."""
-    start, layer = stream.tell(), b""
-    if read_varint(stream) == 0:
-        return OMITTED_LAYER
-    stream.read(POINT_SIZE_SIZE)
-    for _ in range(read_varint(stream)):
-        flags, _ = read_varint(stream), read_varint(stream)
-        stream.read(flags % 2 * BOUNDS_SIZE)
-        stream.read(read_varint(stream))
-        layer += contents[start : stream.tell()] + b"\0"
-        stream.read(read_varint(stream))
-        start = stream.tell()
-    return layer
-
-
-def read_frame(stream, contents):
-    """Reads a frame record, and returns it without delta payloads."""
-    start = stream.tell()
-    stream.read(STREAM_ID_SIZE)
-    for _ in range(4):  # Two times and two layer counts.
-        read_varint(stream)
-    header = contents[start : stream.tell()]
-    layers = [read_layer_key_forms(stream, contents) for _ in range(read_varint(stream))]
-    return header + bytes([len(layers)]) + b"".join(layers)
 
 
 def read_segment_frames(path):

@@ -4,6 +4,7 @@ import bisect
 from itertools import pairwise
 
 MAX_RECOVERY_S = 2
+MAX_SEEK_LAG_S = 0.25
 
 
 def convert_capture_time(record, capture_time_us):
@@ -12,6 +13,15 @@ def convert_capture_time(record, capture_time_us):
     neighbors = record["exposures"][max(0, index - 1) : index + 1]
     time_us, wall_time = min(neighbors, key=lambda exposure: abs(exposure[0] - capture_time_us))
     return wall_time + (capture_time_us - time_us) / 1e6
+
+
+def assign_frames_to_seeks(frames):
+    """Frames that were decoded before a seek are displayed for up to MAX_SEEK_LAG_S after it. They get the earlier seek_count and is_live."""
+    seek_times = {frame["seek_count"]: frame["time"] for frame in reversed(frames)}
+    for previous, frame in pairwise(frames):
+        is_successor = 0 < frame["capture_time"] - previous["capture_time"] < 0.1 and frame["time"] - previous["time"] < 0.1
+        if is_successor and frame["seek_count"] != previous["seek_count"] and frame["time"] < seek_times[frame["seek_count"]] + MAX_SEEK_LAG_S:
+            frame.update(seek_count=previous["seek_count"], is_live=previous["is_live"])
 
 
 def list_admitted_viewers(record):
