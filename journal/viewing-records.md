@@ -53,7 +53,15 @@ On a relay with 400 viewers, the recorder, the summaries and HTTP had 74 of 52,4
   what ends within 5 s of it, and a denied standby session leaves a record too.
 - The client's counter was first named `PlaybackMeter`, like a class of `watch`. Both linked without a complaint, although that breaks the one-definition rule.
 
+## Lost copies
+
+The [independent check](independent-check.md) replaced the three archive nodes' disks one at a time, 12 s apart, and every node caught up. `report ticket` then gave no viewing, and `is_complete: true`.
+So collectors do talk to each other now: at its start, and after a quarantine, an archive node reads every record of each other one, and keeps those of the relays that rank it among their three.
+
+Comparing shows by their time ranges would save most of that reading, but a crash in the middle of a copy leaves equal ranges with records missing. A watermark for each peer needs a new table, and was not built.
+The reading is limited to 50,000 records a second, and grows with all retained records. An emptied node had all 198,554 records of `viewing_benchmark` again within 22 s of its start, on three busy cores.
+
 ## Left open
 
-A collector that lost its disk does not fetch the old records again. A report reads all copies, so it grows by about 13 µs a record; a three-hour show in which each viewer
+A collector answers reports while it is still copying, so two empty disks and a third node that is down give a wrong `is_complete`. Control nodes copy nothing. A report reads all copies, so it grows by about 13 µs a record; a three-hour show in which each viewer
 changes relay ten times would take about 20 s and 4 GB, by extrapolation.

@@ -1,5 +1,6 @@
 #include "viewing/viewing_collector.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -91,6 +92,28 @@ void ViewingCollector::handle_find_records(TimePoint, HttpRequest request,
              std::move(responder));
 }
 
+void ViewingCollector::add_copied_page(std::string page,
+                                       std::function<bool(const ViewingRecord&)> is_required,
+                                       std::function<void(TimePoint, CopyResult)> callback) {
+  auto store_page = [this, page = std::move(page),
+                     is_required = std::move(is_required)]() -> CopyResult {
+    auto records = parse_fields<std::vector<ViewingRecord>>(page);
+    VOXCAST_RETURN_IF_ERROR(records);
+    std::optional<ViewingRecord> last_record;
+    if (records->size() >= ViewingQuery::page_record_count) last_record = records->back();
+    std::erase_if(*records, std::not_fn(is_required));
+    if (records->empty()) return last_record;
+    // A copy's retention counts from its end_time, not from now.
+    const ClusterTime end_time =
+        std::ranges::min_element(*records, {}, &ViewingRecord::end_time)->end_time;
+    VOXCAST_RETURN_IF_ERROR(write_records(*records, end_time.time_since_epoch()));
+    return last_record;
+  };
+  writer_.post_job([this, store_page = std::move(store_page), callback = std::move(callback)] {
+    loop_.post([callback, result = store_page()](TimePoint now) { callback(now, result); });
+  });
+}
+
 // The writer thread reads written_uploads_, so the loop must not change it until the result is
 // posted.
 void ViewingCollector::start_write() {
@@ -104,7 +127,8 @@ void ViewingCollector::start_write() {
       parse_statuses.push_back(parsed ? Status() : parsed.error());
       if (parsed) std::ranges::move(*parsed, std::back_inserter(records));
     }
-    loop_.post([this, parse_statuses, write_status = write_records(records)](TimePoint) {
+    const Status write_status = write_records(records, read_unix_time());
+    loop_.post([this, parse_statuses, write_status](TimePoint) {
       error_ = write_status ? "" : write_status.error().message;
       const std::vector<Upload> uploads = std::exchange(written_uploads_, {});
       if (!queued_uploads_.empty())
@@ -118,12 +142,14 @@ void ViewingCollector::start_write() {
 }
 
 // A corrupt database is quarantined, since other collectors have copies of its records.
-Status ViewingCollector::write_records(const std::vector<ViewingRecord>& records) {
-  Status status = write_store_.add_records(records, read_unix_time());
+Status ViewingCollector::write_records(const std::vector<ViewingRecord>& records,
+                                       Duration unix_time) {
+  Status status = write_store_.add_records(records, unix_time);
   if (status || status.error().code != ErrorCode::Corrupt) return status;
   const std::scoped_lock lock(read_store_mutex_);
   read_store_.close_file();
   write_store_.set_file_aside();
+  ++quarantine_count_;
   return status;
 }
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,6 +22,9 @@ Result<std::vector<ViewingRecord>> parse_viewing_upload(const NodeName& relay,
 // so that neither uploads nor reports delay the loop or each other.
 class ViewingCollector {
  public:
+  // The last record of a full page; nothing for a show's last page.
+  using CopyResult = Result<std::optional<ViewingRecord>>;
+
   // loop must not run after the destructor.
   ViewingCollector(EventLoop& loop, const std::filesystem::path& path, Duration retention);
   ~ViewingCollector();
@@ -27,6 +33,12 @@ class ViewingCollector {
   void handle_add_records(TimePoint now, HttpRequest request, HttpResponder responder);
   void handle_list_shows(TimePoint now, const HttpRequest& request, HttpResponder responder);
   void handle_find_records(TimePoint now, HttpRequest request, HttpResponder responder);
+  // Stores the records of page, another collector's answer to find_records, for which
+  // is_required returns true. is_required runs on another thread, and callback on the loop.
+  void add_copied_page(std::string page, std::function<bool(const ViewingRecord&)> is_required,
+                       std::function<void(TimePoint, CopyResult)> callback);
+  // Returns how often a damaged database was replaced by an empty one.
+  int get_quarantine_count() const { return quarantine_count_; }
   // The error of the last write; empty if it succeeded.
   const std::string& get_error() const { return error_; }
 
@@ -38,7 +50,7 @@ class ViewingCollector {
   };
 
   void start_write();
-  Status write_records(const std::vector<ViewingRecord>& records);
+  Status write_records(const std::vector<ViewingRecord>& records, Duration unix_time);
   void remove_expired_records();
   void start_read(std::function<Result<std::string>()> read, HttpResponder responder);
 
@@ -48,6 +60,7 @@ class ViewingCollector {
   std::vector<Upload> queued_uploads_, written_uploads_;
   std::size_t queued_size_ = 0;
   std::string error_;
+  std::atomic<int> quarantine_count_ = 0;
   ViewingStore write_store_;
   std::mutex read_store_mutex_;
   ViewingStore read_store_;

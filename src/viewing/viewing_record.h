@@ -98,9 +98,9 @@ struct ViewingQuery {
 namespace viewing_routes {
 // For relays. The request is the relay's region, followed by ViewingRecords.
 inline constexpr const char* add_records = "/viewings/add";
-// For operators. Returns a vector of StoredShow.
+// For operators and archive nodes. Returns a vector of StoredShow.
 inline constexpr const char* list_shows = "/viewings/shows";
-// For operators. Takes a ViewingQuery, and returns a vector of ViewingRecord.
+// For operators and archive nodes. Takes a ViewingQuery, and returns a vector of ViewingRecord.
 inline constexpr const char* find_records = "/viewings/find";
 }  // namespace viewing_routes
 

@@ -1,10 +1,13 @@
 """A refund claim can be answered from the viewing records, whichever node has failed."""
 
+import contextlib
 import csv
 import io
 import json
 import os
+import shutil
 import signal
+import sqlite3
 import subprocess
 import time
 from datetime import datetime
@@ -78,6 +81,29 @@ def test_a_viewing_outlasts_its_relay_and_one_collector(new_cluster: LocalCluste
     result = cluster.run_command("report", "ticket", FORMULA_ID, "--json", check=False)
     assert result.returncode == 1 and "records may be missing" in result.stderr
     assert not json.loads(result.stdout)["is_complete"]
+
+
+def count_stored_records(cluster: LocalCluster, name: str, ticket_id: str) -> int:
+    uri = f"file:{cluster.directory}/data/{name}/viewings.sqlite?mode=ro"
+    with contextlib.suppress(sqlite3.OperationalError), contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+        return database.execute("SELECT count(*) FROM records WHERE ticket_id = ?", [ticket_id]).fetchone()[0]
+    return 0  # The node has not created its tables yet.
+
+
+def test_a_viewing_outlasts_the_replacement_of_every_disk(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.start_nodes(*SCENE)
+    viewer = start_viewer(cluster, sign_ticket(cluster, jti="order-4711"))
+    wait_for_viewing(cluster, "order-4711", lambda viewing: viewing["sent_bytes"] > 0)
+    stop_viewer(viewer)
+    wait_for_viewing(cluster, "order-4711", lambda viewing: viewing["end_cause"] == "left")
+    for names in [["archive-1", "archive-2"], ["archive-3"]]:
+        wait_until(lambda: all(count_stored_records(cluster, f"archive-{index}", "order-4711") for index in [1, 2, 3]))
+        cluster.stop_nodes()
+        for name in names:
+            shutil.rmtree(cluster.directory / "data" / name)
+        cluster.start_nodes()
+    assert wait_for_viewing(cluster, "order-4711")["sent_bytes"] > 0
 
 
 def test_an_outage_and_a_revocation_are_on_record_after_a_restart(new_cluster: LocalCluster) -> None:

@@ -87,6 +87,7 @@ Status run_archive_role(RoleHost& host) {
   network.add_route(archive_routes::prefix, {Role::Archive, Role::Operator},
                     std::bind_front(&ArchiveNode::handle_request, &node));
   const auto viewings = serve_viewing_records(process);
+  const ViewingCopier viewing_copier = start_viewing_copier(host, *viewings);
   network.add_route(rewind_routes::prefix, {Role::Relay},
                     std::bind_front(&ArchiveNode::handle_request, &node));
   for (int index = 0; index < rewind_thread_count; ++index)

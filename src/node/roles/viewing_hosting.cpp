@@ -39,11 +39,17 @@ std::unique_ptr<ViewingCollector> serve_viewing_records(NodeProcess& process) {
   Network& network = process.get_network();
   network.add_route(viewing_routes::add_records, {Role::Relay},
                     std::bind_front(&ViewingCollector::handle_add_records, collector.get()));
-  network.add_route(viewing_routes::list_shows, {Role::Operator},
+  network.add_route(viewing_routes::list_shows, {Role::Operator, Role::Archive},
                     std::bind_front(&ViewingCollector::handle_list_shows, collector.get()));
-  network.add_route(viewing_routes::find_records, {Role::Operator},
+  network.add_route(viewing_routes::find_records, {Role::Operator, Role::Archive},
                     std::bind_front(&ViewingCollector::handle_find_records, collector.get()));
   return collector;
+}
+
+ViewingCopier start_viewing_copier(RoleHost& host, ViewingCollector& collector) {
+  NodeProcess& process = host.get_process();
+  return {process.get_loop(), process.get_network(), collector, process.get_node().name,
+          [&host]() -> const Membership& { return host.get_membership(); }};
 }
 
 ViewingUploadHost::ViewingUploadHost(RoleHost& host)

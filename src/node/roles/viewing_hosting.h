@@ -4,12 +4,16 @@
 
 #include "node/role_host.h"
 #include "viewing/viewing_collector.h"
+#include "viewing/viewing_copier.h"
 #include "viewing/viewing_uploader.h"
 
 namespace voxcast {
 
 // Serves viewing_routes on an archive or control node, for as long as the result exists.
 std::unique_ptr<ViewingCollector> serve_viewing_records(NodeProcess& process);
+
+// For an archive node. collector must outlive the result.
+ViewingCopier start_viewing_copier(RoleHost& host, ViewingCollector& collector);
 
 // Runs a relay's ViewingUploader on its main loop, with a file for the records that are waiting.
 class ViewingUploadHost {
