@@ -50,6 +50,8 @@ constexpr Duration unused_decay_time = 500ms;
 // A frame may wait for this long, or until it would be late. It shrinks by a factor of e for each
 // further wait of this length.
 constexpr Duration max_queue_delay = 60ms;
+// Withholds detail for about six frames after a stall, until feedback covers its backlog.
+constexpr Duration stall_excess_delay = 8 * max_queue_delay;
 // Detail lengthens a download's queue. It fades out as that queue grows by fade_duration, and ends
 // deadline_margin before the deadline.
 constexpr Duration deadline_margin = 20ms;
@@ -235,7 +237,11 @@ bool ByteBudget::admit_frame(const Backlog& backlog) {
   max_delay_ = backlog.max_delay;
   // min_excess_delay_ falls by max_queue_delay per frame, which spreads the key forms of returning
   // detail over several frames.
-  min_excess_delay_ = std::min(compute_excess_delay(backlog), max_queue_delay) - max_queue_delay;
+  min_excess_delay_ =
+      std::min(compute_excess_delay(backlog), std::max(max_queue_delay, min_excess_delay_)) -
+      max_queue_delay;
+  // The first feedback after a stall of both directions predates it, and shows no queue.
+  if (backlog.feedback_lateness > max_frame_age) min_excess_delay_ = stall_excess_delay;
   // Above max_frame_age, the frame rate is at most inversely proportional to standing_delay.
   frame_credit_ += std::min(
       frame_fraction_ / std::max(divide_durations(link_.standing_delay, max_frame_age), 1.0),

@@ -147,6 +147,20 @@ TEST_F(SharedLinkTest, AStreamAloneQuadruplesItsRateWithinHalfASecondOfACut) {
   EXPECT_GT(to_megabits_per_second(streams[0].budget.get_rate()), 4 * 8);
 }
 
+TEST_F(SharedLinkTest, DetailReturnsOnlySeveralFramesAfterTheFeedbackThatEndsAStall) {
+  streams.resize(1);
+  run_for(3s);
+  ByteBudget& budget = streams[0].budget;
+  const double full_limit = budget.get_detail_limit(no_backlog);
+  const auto get_limit_after = [&](int frame_count) {
+    for (int index = 0; index < frame_count; ++index) budget.admit_frame(no_backlog);
+    return budget.get_detail_limit(no_backlog);
+  };
+  budget.admit_frame({.feedback_lateness = 1s, .max_delay = no_backlog.max_delay});
+  EXPECT_LT(get_limit_after(5), 0.05 * full_limit);
+  EXPECT_EQ(get_limit_after(4), full_limit);
+}
+
 TEST_F(SharedLinkTest, FiftyStreamsJoinWithinTwoSecondsAndShareOneLink) {
   capacity_mbps = 100;
   for (int count = 1; count <= 50; ++count) {
