@@ -87,8 +87,27 @@ relay failures. Base layers could be fetched from the standby as audio is. `weak
 and on the others mostly at 34 to 37 s, when the failed encoder returns with a cold heap and both encode every layer. One shared heap with 1,000 MiB touched removed the freezes at the first cut, but not the shedding: 92.2% on seed 2.
 With TCMalloc and 1,280 MiB touched, an earlier commit with real-time priority had 98.6% and 49 switches on that seed. No run had a `refused` second; their cause was not found.
 
+## The remaining bad seconds
+A trace of each viewer's frames sorted the arena's bad seconds by cause. Figures are simulated, with an encoder of 21 ms, unless stated.
+
+| Cause | Change | Gain by itself |
+|---|---|---|
+| At a relay's failure, the picture froze for 111 to 125 ms although 80 ms were buffered. A frame's playout time was fixed when its decode began, 45 ms early, so the late display of buffered frames seldom applied | The last buffered frame waits for an overdue successor, up to 49 ms beyond its playout time | Arena, 200 viewers, three seeds: 98.82 to 98.92% good seconds; LTE 83.5 to 84.2% |
+| A light scene causes no congestion, so each of four streams on a link regained all of it. At the next cut they sent 40 Mbit/s into 30 | A stream's share grows only to 1.25 times what it uses | Watch party, 120 viewers, two seeds: 98.7 and 98.8 to 99.7 and 99.4%; longest audio gap 440 and 360 to 380 and 100 ms |
+| After a cut, a weak headset needs 40 Mbit/s for the fast forms, and took 0.6 s to get there | A stream with the whole share of an uncongested link grows by a factor of e in 240 ms, not 400 | Weak headsets with slowed, noisy decodes: 22 to 14 bad seconds in 2,195 |
+| On real processes, unsliced frames took 1.64 times their estimated decode time, and sliced frames in the fast form 1.20. A weak headset thus ruled out the layers that are 4 dB better. `DecodeProbe` was meant for that, but upsampling filled the time that it took for spare | The probe goes by the time without upsampling, and its factor decays as the estimate follows | Real, 80 weak headsets on a busy machine, one run each: 13% to 3% of the complete frames were over 3 dB short |
+| After a stall of both directions, the first feedback predates the stall. The sender took it for an empty queue | No detail for six frames after feedback was 400 ms overdue | Seed 1799600367 recovers in 1,851 ms, not 2,004 |
+| Three suspensions of 0.3 s held a viewer's delay at 270 ms for a minute | Frames that are over 190 ms late do not count | `thermal_throttling`: an age drift of 19 ms, not 160 |
+
+| Also tried | Result |
+|---|---|
+| A least margin of 4 ms, and 15 again as soon as a second relay is asked for media (commit `f2b3854d`, removed by the next) | Broadband peaked at 219 instead of 226 ms. On real processes, with half of the viewers in each variant: 236.6 against 236.9. Real lateness already asks for 10 ms |
+| The same, restored by the first late base layer | Too late: a move to another region froze for 110 ms |
+| Layers that only refine colors may use 60 or 80% of the decode budget | No change. In heavy scenes the decode time goes to the finest coded nodes and their upsampling |
+| 10 to 17% more decode time for the first rung with finer nodes | No change: the estimate was wrong by 37% |
+
 ## Not built
 - **Decoding while the rest arrives** would save at most the transfer, 10 ms on broadband. The top layers are most of both the bytes and the decode time, and arrive last, so it needs blocks in slice order too.
-- **A budget for each address.** [The earlier reasons](bugs/deep-buffer-near-base-rate.md#why-no-budget-for-each-address) still hold.
+- **A budget for each address.** The four viewers of a link choose their relays independently, so most pairs never meet in one thread. The remembered share above gives them the gain at a cut without any coordination, and no budget can empty a deep buffer that filled before any feedback. [The earlier reasons](bugs/deep-buffer-near-base-rate.md#why-no-budget-for-each-address) still hold.
 - **A fix for seed 771008 of `links/downloads`,** which fails P5. A download's queue grows past the deadline over 5 s, while the stream has only base layers. The full buffer holds 263 ms, so only the download's next loss ends the freeze (F1).
 - **ARENA-1.** The harness could request the frames that its viewers displayed from the encoders, with `FrameRequest`; encoders offer that only to relays.

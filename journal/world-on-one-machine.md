@@ -59,3 +59,39 @@ handshake, so it needs three relays in the region. Those 20 s had 91.9% good sec
 ## The cost of the simulation
 
 A viewer takes 0.14 core-seconds and 0.22 MB for the 50 s, at about 2 µs a packet, again with a flat profile. That predicted six core-hours and 35 to 50 GB for `full`, which fits one machine, so the simulator was not changed.
+
+## A cap on the viewers' rates while the machine is saturated
+
+A trace of every frame showed where a viewer 140 ms away lost its 400 ms: in the encoder, and not on its way. The table is for the heavy scenes of `world.toml` without events, shortened to 24 s, at `cores_32` with real processes. It has
+ages in ms, as p50, p90 and p99. The first two columns are from one VM whose CPUs waited 2 to 4% of the time for their host, and the third from a quiet one, with the whole 50 s.
+
+| Age when | Before | Before, with real-time priority forced on (an invalid run) | With the cap |
+|---|---|---|---|
+| The images are matched | 96, 144, 204 | 92, 97, 113 | 90, 91, 92 |
+| The base layer is published | 108, 189, 248 | 102, 122, 146 | 97, 99, 100 |
+| The last layer is published | 207, 251, 294 | 189, 255, 288 | 106, 108, 113 |
+| It reaches the distant relay | 358, 410, 510 | 332, 401, 432 | 250, 253, 264 |
+| The viewer has its base layer | 275, 331, 356 | 266, 286, 309 | 259, 271, 290 |
+| It has decoded the frame; 362 is the limit | 335, 348, 360 | 326, 344, 356 | 305, 323, 339 |
+| Frames that were encoded with the base layer alone, % | 64 | 64 | 0 |
+| Good seconds, %: all; 140 ms away | 62; 38 | 24; 22 | 99.8; 99.1 |
+
+No order of priorities helps a machine that lacks CPU, and the wrong process yielded. Each relay used under a third of its core, so none shed anything. The encoder saw its delay and dropped every fine layer, which costs all viewers 8 dB.
+
+| Option | Result |
+|---|---|
+| Real-time priority whatever the idle time | Worse; see the table |
+| That, and a standby encoder with the base layer only | 26; 25%, also invalid. It frees 2 cores |
+| Smaller frames only for distant viewers | Not built: it saves about 10 ms of a delay of 100 |
+| **Relays cap every viewer's rate** (`MachineGovernor`) | Chosen. Half of the machine's work follows the viewers' rates, and the picture hardly does |
+| A cap from 27% idle, down to 5 Mbit/s, with a tick of 2 ms in the load generator | 97.4; 92.8% on the shortened file, whose one cut weighs twice as much. No gain |
+
+Simulated, the median quality deficit is 0, 0.5, 1.1 and 1.8 dB without a cap (13 Mbit/s), and with caps of 10, 7 and 5 Mbit/s. A good second allows 3.
+
+The cap needs three conditions, so that it stays off elsewhere. Under 20% of the machine is idle: the arena and band leave 35% or more. The relay uses 12% of a core, so it has something to free. And it waits for a CPU for 5% of the time, which
+neither a machine of its own nor a stall by the hypervisor causes.
+
+The two VMs differ, and the encoder got another allocator between those runs. One build with and without the cap, on 16 cores of a busy machine with 1,000 viewers and 11 relays, had 98% against 21% good seconds 110 ms away in the heavy scenes. The encoder completed 100%
+against 72% of its frames.
+
+**Cost.** The capped viewers received 7 Mbit/s instead of 13 or more, and lost 0.7 to 0.9 dB against the best that their links allow. The cap is one rate for all, chosen on a stage of 400,000 points. A much larger stage on a saturated machine would lose more; that was not measured.
