@@ -1,5 +1,7 @@
 #include "relay/rewind/part_cache.h"
 
+#include <algorithm>
+
 #include <gtest/gtest.h>
 
 #include "relay/rewind/part_server.h"
