@@ -4,6 +4,7 @@
 #include <fstream>
 #include <future>
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "archive/archive_routes.h"

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "harness/scenario/record/run_record.h"
 
 // The frames that the archive holds before time 0, with ScaleSpec::prior_show_s. They repeat a
