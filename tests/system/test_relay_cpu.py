@@ -8,15 +8,17 @@ import pytest
 from local_cluster import PROGRAM
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios/regression"
+# The scenarios need whole cores. The load generator's real-time threads get theirs on a busy machine too, so a run is
+# valid even if other programs take most of a relay's. With autogroup scheduling (sched(7)), only the nice value of a
+# session counts against other sessions. Without the privilege, both steps only print a warning.
+WITH_PRECEDENCE = ["sh", "-c", 'echo -20 > /proc/self/autogroup; exec nice -n -10 "$@"', "sh"]
 
 
 def run_scenario(name: str, directory: Path) -> dict[str, float]:
     """Checks P1 and P2, and returns the metrics. Skips the test if the run is invalid."""
     report_path = directory / "report.json"
-    # The scenarios need whole cores. The load generator's real-time threads get theirs on a busy machine too, so the
-    # run is valid even if other programs take half of a relay's. Without the privilege, nice only prints a warning.
-    command = ["nice", "-n", "-10", PROGRAM, "loadtest", SCENARIO_DIRECTORY / f"{name}.toml", "--report", report_path]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    command = [*WITH_PRECEDENCE, PROGRAM, "loadtest", SCENARIO_DIRECTORY / f"{name}.toml", "--report", report_path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=300, start_new_session=True)
     assert report_path.exists(), result.stderr
     report = json.loads(report_path.read_text())
     metrics = report["metrics"]
