@@ -14,19 +14,6 @@ constexpr std::size_t base_layers_per_batch = 48;
 // New frames keep extending the pass of a saturated thread, so other work then alternates with it.
 constexpr Duration max_exclusive_pass_duration = 40ms;
 constexpr Duration max_pacing_duration = 30ms;
-// From this many streams on, their timers share wakeups, each of which costs about 30 us.
-constexpr std::size_t min_aligned_stream_count = 32;
-
-// Rounds timeout up to a multiple of 2 ms or 1 ms, if that lengthens the wait by at most a quarter.
-// The slowest pacer runs at 1.3 times its stream's rate.
-TimePoint align_timeout(TimePoint now, TimePoint timeout) {
-  if (timeout == no_timeout || timeout <= now) return timeout;
-  for (const Duration interval : {2ms, 1ms}) {
-    const Duration delay = (interval - timeout.time_since_epoch() % interval) % interval;
-    if (4 * delay <= timeout - now) return timeout + delay;
-  }
-  return timeout;
-}
 
 }  // namespace
 
@@ -108,7 +95,7 @@ void FanOut::send_pending(TimePoint now, ConnectionId connection) {
   if (location == locations_.end()) return;
   const auto [stage, index] = location->second;
   stage->streams[index].sender->send_pending(now);
-  stage->reschedule_stream(now, stage->streams[index]);
+  stage->reschedule_stream(stage->streams[index]);
 }
 
 void FanOut::handle_feedback(TimePoint now, ConnectionId connection, ByteSpan message) {
@@ -118,7 +105,7 @@ void FanOut::handle_feedback(TimePoint now, ConnectionId connection, ByteSpan me
   stage->streams[index].sender->prefetch_state();
   stage->streams[index].sender->prefetch_queues();
   if (stage->streams[index].sender->handle_feedback(now, message))
-    stage->reschedule_stream(now, stage->streams[index]);
+    stage->reschedule_stream(stage->streams[index]);
 }
 
 void FanOut::handle_timeout(TimePoint now) {
@@ -178,10 +165,8 @@ void FanOut::Stage::schedule_stream(Stream& stream, TimePoint time) {
 }
 
 // Call after the stream's sender has sent what is pending.
-void FanOut::Stage::reschedule_stream(TimePoint now, Stream& stream) {
+void FanOut::Stage::reschedule_stream(Stream& stream) {
   stream.timeout = stream.sender->get_next_timeout();
-  if (streams.size() >= min_aligned_stream_count)
-    stream.timeout = align_timeout(now, stream.timeout);
   stream.awaited_layer_count = stream.sender->get_awaited_layer_count();
   stream.base_layer_wait = stream.sender->get_base_layer_wait();
   timeout = std::min(timeout, stream.timeout);
@@ -217,7 +202,7 @@ void FanOut::Stage::send_base_layers(TimePoint now, Transport& transport) {
     prefetch_streams(index, transport, is_due);
     if (lacks_detail && stream.awaited_layer_count > max_layer_count) {
       stream.sender->send_pending(now);
-      reschedule_stream(now, stream);
+      reschedule_stream(stream);
     } else {
       stream.sender->send_base_layers(now);
     }
@@ -240,7 +225,7 @@ void FanOut::Stage::serve_due_streams(TimePoint now, Transport& transport) {
       prefetch_streams(next_stream_index, transport,
                        [now](const Stream& other) { return other.timeout <= now; });
       stream.sender->send_pending(now);
-      reschedule_stream(now, stream);
+      reschedule_stream(stream);
     }
     timeout = std::min(timeout, stream.timeout);
   }

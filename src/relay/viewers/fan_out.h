@@ -67,7 +67,7 @@ class FanOut {
     void schedule_streams(TimePoint time, int layer_count = std::numeric_limits<int>::max());
     void schedule_base_layer(TimePoint now);
     void schedule_stream(Stream& stream, TimePoint time);
-    void reschedule_stream(TimePoint now, Stream& stream);
+    void reschedule_stream(Stream& stream);
     void prefetch_streams(std::size_t index, Transport& transport, auto is_due);
     void send_base_layers(TimePoint now, Transport& transport);
     void serve_due_streams(TimePoint now, Transport& transport);

@@ -54,36 +54,6 @@ TEST(FanOut, ReturnsBetweenBatchesOfBaseLayersAndServesEveryStreamOnce) {
   EXPECT_EQ(transport.messages.size(), 2 * stream_count);
 }
 
-// Returns when streams that sent a base layer at send_time repeat it for lack of feedback.
-TimePoint get_probe_time(std::size_t stream_count, TimePoint send_time) {
-  QueuedTransport transport;
-  FanOut fan_out(transport);
-  for (ConnectionId connection = 1; connection <= stream_count; ++connection)
-    fan_out.start_stream(connection, 1, {});
-  const ClusterTime capture_time(send_time.time_since_epoch());
-  const EncodedLayer layer{.frame_id = {1, capture_time},
-                           .layer_count = 1,
-                           .full_layer_count = 1,
-                           .slices = {{.key_payload = Bytes(200), .point_count = 100}}};
-  fan_out.add_layer(send_time, capture_time, {1, std::make_shared<EncodedLayer>(layer)});
-  while (fan_out.get_next_timeout() <= send_time) fan_out.handle_timeout(send_time);
-  return fan_out.get_next_timeout();
-}
-
-TEST(FanOut, OnlyTheTimersOfManyStreamsShareWakeups) {
-  std::set<TimePoint> single_times, shared_times;
-  for (TimePoint send_time(1s); send_time < TimePoint(1s + 2ms); send_time += 100us) {
-    const TimePoint single_time = get_probe_time(1, send_time);
-    const TimePoint shared_time = get_probe_time(40, send_time);
-    EXPECT_GE(shared_time, single_time);
-    EXPECT_LT(shared_time, single_time + 2ms);
-    single_times.insert(single_time);
-    shared_times.insert(shared_time);
-  }
-  EXPECT_EQ(single_times.size(), 20U);
-  EXPECT_LE(shared_times.size(), 2U);
-}
-
 // One stream with frame batching, on a link without delay. A frame has two layers and 19 packets.
 class FrameBatchingTest : public testing::Test {
  protected:
