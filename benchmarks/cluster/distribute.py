@@ -13,7 +13,7 @@ import sys
 import tomllib
 from pathlib import Path
 
-from host_layout import format_configuration, list_parts, plan_regions, plan_subregions, replace_regions
+from host_layout import SUBREGIONS_PER_HOST, format_configuration, list_parts, plan_regions, plan_subregions, replace_regions
 from host_nodes import HostNodes, is_event_supported
 
 HARNESS_EVENT_KINDS = ("replay", "rig_outage", "rig_delay")
@@ -27,7 +27,7 @@ def prepare_directory(arguments: argparse.Namespace) -> int:
         regions = plan_regions(scenario["regions"], scale["relay_count"], arguments.relay_hosts)
     else:
         regions = plan_subregions(
-            scenario["regions"], scale["relay_count"], arguments.audience_hosts, arguments.root_hosts
+            scenario["regions"], scale["relay_count"], arguments.audience_hosts, arguments.root_hosts, arguments.fan_out
         )
     for region in regions:
         hosts = ",".join(dict.fromkeys(region.relay_hosts))
@@ -112,6 +112,13 @@ def parse_arguments() -> argparse.Namespace:
     for option in ("--audience-hosts", "--server-hosts"):
         parser.add_argument(option, **name_list, required=True)
     parser.add_argument("--encoder-hosts", **name_list)
+    parser.add_argument(
+        "--fan-out",
+        type=int,
+        choices=range(1, 9),
+        default=SUBREGIONS_PER_HOST,
+        help="subregions that a host feeds, with two streams each",
+    )
     relay_options = parser.add_mutually_exclusive_group(required=True)
     for option in ("--root-hosts", "--relay-hosts"):
         relay_options.add_argument(option, **name_list)

@@ -55,7 +55,11 @@ def list_weights(regions: list[dict[str, Any]], key: str) -> list[float]:
 
 
 def plan_subregions(
-    regions: list[dict[str, Any]], relay_count: int, audience_hosts: list[str], root_hosts: list[str]
+    regions: list[dict[str, Any]],
+    relay_count: int,
+    audience_hosts: list[str],
+    root_hosts: list[str],
+    subregions_per_host: int = SUBREGIONS_PER_HOST,
 ) -> list[Region]:
     """Returns the regions of audience_hosts, and then those of root_hosts.
 
@@ -78,7 +82,7 @@ def plan_subregions(
             sys.exit(f"region {region['name']} gets {host_count} hosts; expected 1 to {max_host_count}")
         names = [region["name"]]
         for index in range(host_count):
-            names.append(f"{names[index // SUBREGIONS_PER_HOST]}/{index + 1}")
+            names.append(f"{names[index // subregions_per_host]}/{index + 1}")
         delay_ms = region.get("backbone_delay_ms", 0)
         root_regions.append(Region(names[0], delay_ms, list(islice(remaining_roots, ROOT_RELAY_COUNT)), 0))
         for name, count in zip(reversed(names), sorted(divide_count(max_host_count, [1] * host_count))):
