@@ -95,3 +95,7 @@ The two VMs differ, and the encoder got another allocator between those runs. On
 against 72% of its frames.
 
 **Cost.** The capped viewers received 7 Mbit/s instead of 13 or more, and lost 0.7 to 0.9 dB against the best that their links allow. The cap is one rate for all, chosen on a stage of 400,000 points. A much larger stage on a saturated machine would lose more; that was not measured.
+
+**Brief peaks.** In one of three quiet runs of `band.toml`, about 27 viewers lacked detail from 24 to 33 s, mostly in the front row, while the encoder kept its full effort. That is 3% of the show's seconds. It fits one
+saturated sample on one relay, whose cap then needs 10 s to rise from 12 to 40 Mbit/s; the cap itself was not logged. A cap now ends within 1.5 s if at most two samples caused it, after 10 s without any.
+Only a unit test covers that: neither show was run again on 32 cores with it.

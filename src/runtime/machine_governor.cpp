@@ -25,6 +25,10 @@ constexpr double initial_cap_mbps = 12, min_cap_mbps = 6, max_cap_mbps = 60;
 constexpr double decrease_factor = 0.75, increase_factor = 1.03;
 // Above this idle fraction the other work has ended, so the cap ends within 2 s.
 constexpr double recovered_idle_fraction = 0.45, recovery_factor = 1.4;
+// So does the cap of a brief peak: at most this many saturated samples, after this long without
+// any.
+constexpr int max_peak_sample_count = 2;
+constexpr Duration min_peak_distance = 10s;
 
 }  // namespace
 
@@ -59,12 +63,15 @@ void MachineGovernor::add_sample(TimePoint now, const MachineLoad& load) {
       compute_fraction(&MachineLoad::thread_wait_time, duration) >= min_wait_fraction;
   const double cap_mbps = rate_cap_mbps_;
   if (idle_fraction < saturated_idle_fraction && is_competing) {
+    if (now > std::exchange(saturation_time_, now) + min_peak_distance) saturated_sample_count_ = 0;
+    saturated_sample_count_ = std::min(saturated_sample_count_, max_peak_sample_count) + 1;
     rate_cap_mbps_ = cap_mbps == 0
                          ? initial_cap_mbps
                          : std::clamp(decrease_factor * cap_mbps, min_cap_mbps, initial_cap_mbps);
   } else if (idle_fraction > spare_idle_fraction || !is_competing) {
-    const double factor =
-        idle_fraction > recovered_idle_fraction ? recovery_factor : increase_factor;
+    const bool has_recovered =
+        idle_fraction > recovered_idle_fraction || saturated_sample_count_ <= max_peak_sample_count;
+    const double factor = has_recovered ? recovery_factor : increase_factor;
     rate_cap_mbps_ = factor * cap_mbps < max_cap_mbps ? factor * cap_mbps : 0;
   }
 }

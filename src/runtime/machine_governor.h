@@ -35,6 +35,8 @@ class MachineGovernor {
  private:
   std::optional<MachineLoad> previous_load_;
   TimePoint previous_time_;
+  TimePoint saturation_time_ = TimePoint::min();  // Of the last saturated sample.
+  int saturated_sample_count_ = 0;                // Since the last long pause between such samples.
   std::atomic<double> rate_cap_mbps_ = 0;
 };
 

@@ -60,6 +60,16 @@ TEST_F(MachineGovernorTest, TheCapHoldsRisesSlowlyOrEndsAsTheIdleFractionGrows) 
   EXPECT_EQ(run_for(2s, {.idle = 0.5}), 0);
 }
 
+TEST_F(MachineGovernorTest, TheCapOfABriefPeakEndsSoonUnlessThePeakRecurs) {
+  EXPECT_EQ(run_for(500ms, {}), 9);
+  EXPECT_EQ(run_for(1500ms, {.idle = 0.35}), 0);
+  run_for(250ms, {});
+  EXPECT_NEAR(run_for(1500ms, {.idle = 0.35}), 14.3, 0.1);
+  ASSERT_EQ(run_for(15s, {.idle = 0.35}), 0);
+  run_for(250ms, {});
+  EXPECT_EQ(run_for(1500ms, {.idle = 0.35}), 0);
+}
+
 TEST_F(MachineGovernorTest, TheCapEndsOnceTheRelayNoLongerWaits) {
   run_for(1s, {});
   EXPECT_EQ(run_for(20s, {.wait = 0}), 0);
