@@ -44,3 +44,45 @@ Two encoders of 10 cores and the load generator saturate the machine. Real-time 
 | **The encoder says that it is busy (chosen)** | While its heap is cold, or its machine is under half idle. A subscriber whose active path lacks layers still tries it |
 
 An encoder with a machine of its own gets its subscribers back as before, about a second later.
+
+## Result
+`bc1d8c70` with the trace, on one machine, in this order after a short run that was discarded. It includes [the new playout margin](steady-picture.md#switches-in-a-bands-show) and other changes of that day, so
+the gains are not each change's alone. The runs did not alternate with [the baseline's](baseline-large-shows.md), which are from another machine of the same kind.
+
+| Seed | Host wait, s | Good seconds, % | Switches, p95 | `front_row` in 24-40 s, px | The baseline's | Face: band less solo, dB | Relays, cores; the baseline's | Mbit/s a viewer |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 253 | 87.0 | 61 | 3.17 | 9.05 | -1.8 | 0.97; 0.70 | 13.5 |
+| 2 | 6 | 99.7 | 19 | 2.57 | 6.50 | -0.6 | 1.02; 0.77 | 17.9 |
+| 3 | 3 | 96.9 | 20 | 2.85 | 7.13 | 0.1 | 1.00; 0.77 | 16.3 |
+| 4 | 17 | 98.9 | 23 | 2.68 | | -1.8 | 0.99 | 16.7 |
+
+| Cohort | View error, px: seeds 2, 3 | The baseline's | View luma, dB | The baseline's |
+|---|---|---|---|---|
+| `front_row` | 2.24, 2.25 | 5.60, 5.51 | 34.6, 34.6 | 30.2, 30.6 |
+| `front_row_narrow` | 2.64, 2.67 | 6.10, 6.13 | 31.2, 31.4 | 29.9, 29.8 |
+| `floor` | 2.64, 2.62 | 4.05, 4.16 | 30.0, 29.9 | 26.9, 28.5 |
+| `balcony` | 0.72, 0.74 | 1.12, 1.12 | 32.9, 32.9 | 31.0, 31.1 |
+
+No run had 2,000 page faults in any second, and in none did the restarted encoder get a trial. In seeds 2 and 3, the primary never left its full effort. In seed 1, real-time priority was mostly off, the steps took
+twice as long, and the encoder fell to the fewest samples at 0.5 s. Seed 3's bad seconds are [probably a relay's rate cap](world-on-one-machine.md).
+
+Where the time goes in seed 2, in ms. The limits are those of [slice-selection](slice-selection.md#where-the-time-goes).
+
+| Phase | Mean | p99 | Limit |
+|---|---|---|---|
+| Sensors | 89 | 89 | 89 |
+| Rig to encoder | 1.6 | 4 | 0.2 |
+| Fusion; base layer; fine layers | 8.6; 4.1; 13.8 | 14; 7; 22 | 20 together |
+| Backbone | 19 | 40 | 16 |
+| Relay | 4.7 | 17 | 1.2 |
+| Access link | 33 | 77 | 29 |
+| Playout margin | 27 | 82 | 0 |
+| Decoding | 24 | 42 | 25 |
+| Refresh | 7 | 14 | 7 |
+| **First displayed** | **231** | 290 | **187** |
+
+That is 1.2 times the limit. A median frame reached half of the relays 9 ms after its publication, and all four after 38; the slowest 1% took 39 and 43 ms. The last relays were last by distance on every frame.
+The encoders computed on 10.2 cores and waited for a CPU on 0.95, and the relays 1.0 and 0.04. The machine was 45% idle.
+
+**What stands between this and 15 switches a minute.** That is 9 switches in 36 s, and 6 for a viewer who joins at 14 s. The two failovers take up to four of them, with three bare base layers each.
+Only a standby with all layers would remove the encoder's, and two of those saturate this machine.

@@ -21,12 +21,11 @@ constexpr const char* restart_variable = "VOXCAST_ALLOCATOR_SELECTED";
 
 }  // namespace
 
-void configure_heap(bool is_shared) {
-  if (is_shared) mallopt(M_ARENA_MAX, 1);
+void configure_heap() {
   mallopt(M_MMAP_THRESHOLD, max_mmap_threshold);
   mallopt(M_TRIM_THRESHOLD, max_free_heap_size);
   // Without it, a thread's arena unmaps each of its 64 MiB heaps that becomes empty.
-  if (!is_shared) mallopt(M_TOP_PAD, 2 * max_mmap_threshold);
+  mallopt(M_TOP_PAD, 2 * max_mmap_threshold);
 }
 
 void restart_with_tcmalloc() {

@@ -9,8 +9,8 @@
 // journal/encoder-allocator.md has the measurements.
 namespace voxcast {
 
-// Keeps glibc's heaps from shrinking. If is_shared, all threads use one heap.
-void configure_heap(bool is_shared);
+// Keeps glibc's heaps from shrinking.
+void configure_heap();
 
 // Restarts the process with TCMalloc as its allocator, unless it has been restarted already, the
 // library is missing or the build has a sanitizer. Call it before the process has a second thread.

@@ -66,7 +66,7 @@ nlohmann::json describe_archive(const ArchiveNodeStatus& status, const FileDisk&
 }  // namespace
 
 Status run_archive_role(RoleHost& host) {
-  configure_heap(/*is_shared=*/false);
+  configure_heap();
   NodeProcess& process = host.get_process();
   ThreadedJobRunner jobs(process.get_loop(), recording_thread_count, /*is_background=*/false);
   // This many pack seconds, and as many encrypt them.

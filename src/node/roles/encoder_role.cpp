@@ -303,7 +303,7 @@ class EncoderRole {
 }  // namespace
 
 Status run_encoder_role(RoleHost& host) {
-  if (!is_tcmalloc_active()) configure_heap(/*is_shared=*/false);
+  if (!is_tcmalloc_active()) configure_heap();
   EncoderRole(host).run_node();
   return {};
 }

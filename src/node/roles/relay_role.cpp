@@ -84,7 +84,7 @@ RelayOptions make_relay_options(RoleHost& host, ViewingUploadHost& viewings) {
 }  // namespace
 
 Status run_relay_role(RoleHost& host) {
-  configure_heap(/*is_shared=*/false);
+  configure_heap();
   NodeProcess& process = host.get_process();
   VOXCAST_RETURN_IF_ERROR(check_web_exposure(process.get_node()));
   const auto verifier = load_access_verifier(process.get_config());
