@@ -161,7 +161,7 @@ The two in bold were kept, with two limits that unit tests required. The wait en
 A median peak is 7 ms on broadband and 31 on `floor`, so the factor leaves steady links alone.
 
 On [stalled encoders](encoder-overload.md#stalls-and-the-frames-behind-a-backlog), most lone coarse frames are displayed because two were already hidden in that second. A third lowered the switches by 0 to 10% at p95,
-and cost up to 1.3 points of good seconds (six simulated runs). A missing tile usually lasts for up to four frames, so only a third of those runs are lone frames.
+and cost up to 1.3 points of good seconds (six simulated runs). A missing tile usually lasts for up to four frames, so under half of those runs are lone frames.
 
 Considered and not built:
 
