@@ -10,8 +10,9 @@ from local_cluster import PROGRAM
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios/regression"
 # The scenarios need whole cores. The load generator's real-time threads get theirs on a busy machine too, so a run is
 # valid even if other programs take most of a relay's. With autogroup scheduling (sched(7)), only the nice value of a
-# session counts against other sessions. Without the privilege, both steps only print a warning.
-WITH_PRECEDENCE = ["sh", "-c", 'echo -20 > /proc/self/autogroup; exec nice -n -10 "$@"', "sh"]
+# session counts against other sessions. The nodes stay below the harness's threads, which have -10. Without the
+# privilege, both steps only print a warning.
+WITH_PRECEDENCE = ["sh", "-c", 'echo -20 > /proc/self/autogroup; exec nice -n -5 "$@"', "sh"]
 
 
 def run_scenario(name: str, directory: Path) -> dict[str, float]:
