@@ -38,3 +38,19 @@ A real relay with five viewers woke 22 times for each frame, at about 90 µs eac
 1.5%. The lever is therefore the number of wake-ups: fewer layers from upstream and slower subscriptions (`relay-tree.md`), and
 fewer blocks and feedback messages (`relay-fan-out.md`).
 Fourteen real relays with 70 viewers used 0.61 cores with the former changes and 0.40 with both, one run each.
+
+## Admissions in a join storm
+
+A profile in steps of 100 ms showed that handshakes are only half of the limit. A relay with 350 viewers was 39% busy, and gave 55% to handshakes in the storm's first step. Two steps later its streams took about 70%, and the rest of the
+handshakes waited for idle time. In its first second, a stream has two sends and one feedback message for each frame.
+
+A busy relay that gets over 500 hellos a second now gives each new connection only the base layer for 400 ms. Viewers that already play are untouched.
+`relay_loss_in_join_storm.toml` without its fault, at `viewers_3500`; both variants side by side on the halves of a quiet 32-core VM, which they exchanged for the second seed:
+
+| Admissions a second of each relay, over its best 0.4 s | Seed 1 | Seed 2 |
+|---|---|---|
+| With [the cheaper streams](relay-cost-per-viewer.md) | 750, 805 | 982, 1,122 |
+| And the deferred detail | 990, 947 | 1,185, 1,005 |
+
+A relay is full after about 400 more viewers, so this measure cannot exceed about 1,100 to 1,300 however cheap a handshake is. The best 100 ms had 104 and 132 admissions.
+Fetching OpenSSL's algorithms once, and generating ephemeral keys ahead, would save an estimated 25 and 45 µs of about 440, and were not built.

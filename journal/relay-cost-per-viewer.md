@@ -44,3 +44,22 @@ On a quiet VM at `dd5527fe`, with another load test on its other cores, a viewer
 
 The simulator's cost table is unchanged. Against one measurement of the ten relay workloads, it is within 13% on the seven that mostly send frames, and about 30% too low on
 `idle`, `churn` and `refusals`. A new fit would change every metered scenario of the gate, and needs a second measurement.
+
+## Huge pages, shared block contents, and wakeups
+
+The profile stayed flat, but its largest entries were prefetch instructions, which wait for the page tables. Only relays with several threads had huge pages. Each sender also copied, compared and cleared a `BlockContent` of nine cache lines for each block.
+
+`relay_benchmark` on a machine with other work, with the variants side by side. The band is `band.toml` at 25 s with 50 viewers of 22 Mbit/s.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Huge pages, through a glibc tunable | 900 viewers at the base layer: user time over kernel time | 1.07 | 0.94, 0.91 |
+| Huge pages in the relay, and one shared `BlockContent` (kept) | The band: ms for each viewer-second | 5.15, 5.30, 5.76 | 4.58, 4.78, 5.17 |
+| Every sender's timer rounded up to 2 ms | The same. Wakeups fell from about 1,470 to 620 a second | 4.58, 4.78, 5.17 | 4.25, 4.16, 4.61 |
+| The same on a saturated machine | | 4.22, 4.08, 4.12 | 4.10, 3.78, 3.92 |
+| Rounded only where that adds at most a quarter to the wait (commit `67df49ca`) | The same saturated machine | 4.22, 4.08, 4.12 | 4.37, 3.97, 4.06 |
+
+Rounding every timer would slow the pacer behind a policer, which runs at only 1.3 times its stream's rate, below that rate. The bounded form is safe, but showed no gain, and changes the timing of every large scenario. It has not run on
+a quiet machine, where a wakeup costs more, and is the first thing to try again.
+
+What is left in the band: `sendmmsg` 25%, sleeping and waking 12%, AES-GCM 10%, copying and parity 10%, the upstream 7%. Sharing `LevelSelector`'s table of costs among a stage's viewers would save about 4% at the base layer, and was not built.

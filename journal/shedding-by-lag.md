@@ -119,3 +119,38 @@ In the failure of the fifth row, 39 viewers that the lost relay had just admitte
 
 On another VM at `b242bff6`, `crowded_hosts.toml` had 90.7% good seconds without stalls and 83 to 88% with them, far below the 99.6 and 98.2 above. Its relays used 7 cores and waited for 8, and the host withheld 1%.
 The earlier commit did not run beside it, so a regression is not ruled out.
+
+## The loss on crowded hosts was mostly not the governor's
+
+A temporary trace attributed each switch to the sender's reason for that frame's layers, and logged every encoder's effort level.
+
+| Observation | Cause |
+|---|---|
+| On 16 cores, relays shed for at most 0.6% of the viewers' time, with 48 to 116 switches a minute | The encoder took stalls for overload, and moved a stage of 300,000 points to tiles and back every 5 to 12 s. Each move cost every viewer a few frames without detail |
+| Only the relays stalled, and the encoder had CPU to spare: 99.5% and 29 switches | Detail that a stall delayed beyond the playout margin |
+| On cloud hosts, most shedding relays had a load of exactly 1 | [Standbys took a part of the egress](bugs/standbys-take-egress.md) |
+
+With the encoder's own fixes, 32 cores gave 97.9% and 20 switches without stalls, and 96.4, 98.1 and 97.8% with 53, 52 and 36 switches on seeds 1 to 3. The relays shed for 0.4 to 1% of the time. Seed 1 still moved to tiles once.
+The loss without stalls thus ended without a change to the governor. The earlier commit was not traced on 32 cores, so the encoder is its probable cause, not a proven one.
+
+**Runs of stalls.** Only the longest stall of a busy period was excused, so two in a row shed layers that returned one by one. The lag that sheds such layers now has the same tolerance as lost idle time: 2 s times the stalled fraction.
+In the unit tests' model of a thread, with stalls that take 70% of the time for 600 ms in every 2 s, and 10% otherwise:
+
+| CPU use at full detail | Time with a shed layer, %: before; after | Under 8 of 12 layers | Over five frames behind |
+|---|---|---|---|
+| 0.3 | 6.5; 0.2 | 0.1; 0.1 | 3.3; 3.4 |
+| 0.4 | 25.9; 0.6 | 1.3; 0.1 | 6.3; 7.3 |
+| 0.5 | 50.2; 2.6 | 5.2; 0.2 | 8.8; 12.4 |
+| 0.6 | 81.2; 35.3 | 10.2; 1.7 | 11.5; 18.2 |
+
+So a busy thread pays for it with later frames. It was not measured by itself on real processes. A backlog threshold that ignores the CPU use changed nothing. No rule became unnecessary.
+
+With 20,000 viewers of `band.toml`, 11 to 25 of 200 relays still shed, before this change. Many of them have 7 to 11 children and few viewers: one thread forwards to all children, and viewers' layers are not its load.
+A relay whose first thread is left with the base layer still forwards no tile.
+
+## A system test on a busy machine
+
+`test_relay_cpu.py` failed beside other work although its runs were valid. Validity checks only the load generator, whose threads are real-time. With ten busy loops on its ten cores, each relay waited for longer than it ran, and three
+of three cases failed; with a nice value of -10, all three passed. Beside a build in another session one case still failed, since autogroup scheduling ignores nice values between sessions. The test now also raises its own session's priority. No bound changed.
+
+One later failure had no freeze at all: the harness's recording lacked a second of frames, so the decoding viewer's did not count. The disk was stalling, and the recording thread writes synchronously. That is the probable cause, and is not fixed.

@@ -131,3 +131,10 @@ and frames that the encoder had reduced: 0.8 to 3.4% of them, and 15% on seed 4.
 
 With both later changes (commit dd5527fe, no trace), the run without stalls had 99.6% and 20 switches. Seeds 1 to 5 had 98.5, 99.4, 96.3, 98.3 and 98.4%, a mean loss of 1.4 points,
 and 88, 57, 105, 41 and 99 switches. The aim was 40. The simulator does not reproduce that many, and they were not traced; the encoder's reduced frames are the first suspect.
+
+## Waiting longer for a stalled encoder
+
+In a real trace with a pool of two, the largest bursts of switches were failovers after stalls of just over 100 ms, each of which gave every viewer three or more frames without detail. A limit of 150 ms lowered the simulated switches on
+six of six seeds, from a mean of 14.4 to 10.2, at the same good seconds. It was not kept: when such an encoder crashes, the freeze grows to 175 ms, and `SlowParentTest` allows 140.
+
+A stall margin of 90 ms instead of 60 raised `stalled_loaded_relays.toml` from 93.1 to 95.1% on one seed, changed nothing on another, and added 12 ms of age. It was not kept either.

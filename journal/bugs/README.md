@@ -233,6 +233,7 @@ One entry for each bug: its cause, its fix and the fixes that failed. The open o
 | [stalled-log](stalled-log.md) | A full log pipe stopped a node (OPERATOR-28) |
 | [stalled-search](stalled-search.md) | LIVE-2: a stalled viewer closed each further relay before asking it |
 | [standby-handshakes-fill-uplink](standby-handshakes-fill-uplink.md) | Handshakes with paused relays filled a slow uplink |
+| [standbys-take-egress](standbys-take-egress.md) | A relay with several threads used a third of its egress |
 | [start-without-encoder](start-without-encoder.md) | A show that went live without an encoder had no gap (T17-3) |
 | [starved-decode-thread](starved-decode-thread.md) | A starved decode thread kept its detail and lost most frames (T7-4) |
 | [starved-spare-encoder](starved-spare-encoder.md) | A starved spare encoder never lowered its effort |
