@@ -12,9 +12,6 @@ namespace {
 // The time from a tile's last image to its last layer that the planner aims for. A machine then has
 // the slack to catch up after a stall.
 constexpr double max_target_duration_s = 0.02, max_target_frame_fraction = 0.6;
-// A frame waits for its slowest tile, which is slower among more tiles. The target therefore falls
-// once it takes more encoders than this, with that exponent, down to that fraction.
-constexpr double max_relaxed_encoder_count = 8, target_exponent = 0.45, min_target_fraction = 0.7;
 
 constexpr double voxels_per_cell_face = 0.75;  // Of an occupied cell, over its edge squared.
 constexpr double min_tile_voxel_count = 100'000;
@@ -48,9 +45,8 @@ LoadModel::LoadModel(const StageRecord& stage)
     : cell_level_(compute_cell_level(stage)),
       cells_per_voxel_(1 / std::ldexp(voxels_per_cell_face, 2 * cell_level_)),
       frame_interval_s_(1 / stage.frame_rate_hz),
-      relaxed_duration_s_(
+      target_duration_s_(
           std::min(max_target_duration_s, max_target_frame_fraction * frame_interval_s_)),
-      target_duration_s_(relaxed_duration_s_),
       median_cell_cost_(max_target_duration_s /
                         ((default_tile_voxel_count + overhead_voxel_count) * cells_per_voxel_)) {}
 
@@ -69,10 +65,6 @@ void LoadModel::update_model(TimePoint now, ClusterTime frame_time, std::vector<
   }
   std::ranges::sort(costs);
   if (!costs.empty()) median_cell_cost_ = costs[(costs.size() - 1) / 2];
-  target_duration_s_ = relaxed_duration_s_;
-  const double excess = compute_demand(tiles).encoder_count / max_relaxed_encoder_count;
-  if (excess > 1)
-    target_duration_s_ *= std::max(std::pow(excess, -target_exponent), min_target_fraction);
 }
 
 void LoadModel::update_cell_weight(const std::vector<FloorCell>& cells, const TileList& tiles,

@@ -57,9 +57,7 @@ class LoadModel {
 
   int cell_level_;
   double cells_per_voxel_;
-  double frame_interval_s_;
-  double relaxed_duration_s_;  // target_duration_s_ for a stage of few tiles.
-  double target_duration_s_;
+  double frame_interval_s_, target_duration_s_;
   MotionForecaster forecaster_;
   // When a new plan would apply, and when the next one would.
   std::vector<FloorCell> cells_, later_cells_;
