@@ -31,9 +31,10 @@ struct TileAssignment {
   // subscribe to it too, so that a failover needs no handshake.
   std::optional<TileBox> box;
   std::uint8_t min_effort_level = 0;  // Above 0 if the pool is too small. See EffortController.
+  bool is_repeat = false;             // A spare that also encodes the box of another encoder.
   bool operator==(const TileAssignment&) const = default;
   static auto get_fields(auto& self) {
-    return std::tie(self.tile_id, self.encoder, self.box, self.min_effort_level);
+    return std::tie(self.tile_id, self.encoder, self.box, self.min_effort_level, self.is_repeat);
   }
 };
 
@@ -61,7 +62,8 @@ struct TilePlan {
     return match == tiles.end() ? nullptr : &*match;
   }
   const TileAssignment* find_first_box() const {
-    const auto match = std::ranges::find_if(tiles, [](const auto& tile) { return !!tile.box; });
+    const auto match =
+        std::ranges::find_if(tiles, [](const auto& tile) { return tile.box && !tile.is_repeat; });
     return match == tiles.end() ? nullptr : &*match;
   }
   bool has_boxes() const { return find_first_box() != nullptr; }
@@ -88,9 +90,11 @@ struct TileFrameReport {
   std::uint32_t point_count = 0;  // Of its last layer.
   std::uint8_t effort_level = 0;  // See EffortController.
   bool is_complete = false;       // It has every layer.
+  TileBox box = {};
   static auto get_fields(auto& self) {
     return std::tie(self.capture_time, self.age, self.duration, self.full_work_duration,
-                    self.cell_count, self.point_count, self.effort_level, self.is_complete);
+                    self.cell_count, self.point_count, self.effort_level, self.is_complete,
+                    self.box);
   }
 };
 

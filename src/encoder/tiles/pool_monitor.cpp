@@ -27,6 +27,9 @@ constexpr Duration listing_grace = 400ms, box_grace = 300ms, connection_grace = 
 
 constexpr Duration max_useful_frame_lag = 150ms;
 
+constexpr int recent_frame_count = 4;
+constexpr Duration max_counted_duration = 80ms;
+
 constexpr Duration min_exclusion = 500ms, max_exclusion = 8s;
 // The first frames of a box have no references. Those of a new listing also allocate memory, which
 // can stall the whole process.
@@ -52,6 +55,9 @@ void PoolMonitor::record_report(TimePoint now, const NodeName& name, const TileR
   const std::optional<TileFrameReport> previous = std::exchange(encoder.report, report).frame;
   encoder.report_time = now;
   if (!report.frame || (previous && previous->capture_time == report.frame->capture_time)) return;
+  encoder.recent_duration +=
+      (std::min(report.frame->duration, max_counted_duration) - encoder.recent_duration) /
+      recent_frame_count;
   if (report.frame->full_work_duration <= 0us)
     encoder.cost_expiry_time = std::min(encoder.cost_expiry_time, now + unfused_cost_lifetime);
   encoder.cold_frame_count = std::max(encoder.cold_frame_count - 1, 0);
@@ -175,6 +181,11 @@ std::optional<double> PoolMonitor::find_cell_cost(TimePoint now, const NodeName&
       entry->second.cost_sample_count < min_cost_sample_count)
     return std::nullopt;
   return entry->second.cell_cost_s;
+}
+
+Duration PoolMonitor::get_recent_duration(const NodeName& name) const {
+  const auto entry = encoders_.find(name);
+  return entry == encoders_.end() ? 0us : entry->second.recent_duration;
 }
 
 double PoolMonitor::compute_mean_level(const TilePlan& plan, ClusterTime frame_time) const {

@@ -39,6 +39,8 @@ class PoolMonitor {
   double compute_mean_level(const TilePlan& plan, ClusterTime frame_time) const;
   // Returns the cells of a tile's last frame, unless it has only just got its box.
   std::optional<std::uint32_t> find_cell_count(const NodeName& encoder) const;
+  // Returns the mean TileFrameReport::duration of about the last four frames.
+  Duration get_recent_duration(const NodeName& name) const;
 
  private:
   struct Encoder {
@@ -50,6 +52,7 @@ class PoolMonitor {
     TimePoint healthy_time;    // When it last had no fault. Later than now during a grace period.
     int frame_count = 0;       // Since it got a box.
     int cold_frame_count = 0;  // Left of the first frames of this listing.
+    Duration recent_duration{};
     double cell_cost_s = 0;
     int cost_sample_count = 0;
     TimePoint cost_expiry_time = TimePoint::min();

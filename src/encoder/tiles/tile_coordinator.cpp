@@ -102,8 +102,8 @@ std::optional<TiledStageStatus> TileCoordinator::find_stage_status(const StageNa
   const auto base = bases_.find(name);
   if (known == plans_.end() || base == bases_.end() || !base->second.time_table)
     return std::nullopt;
-  return TiledStageStatus{known->second.plan,
-                          base->second.time_table->get_times(known->second.plan)};
+  const TilePlan plan = RepeatPlanner::remove_repeats(known->second.plan);
+  return TiledStageStatus{plan, base->second.time_table->get_times(plan)};
 }
 
 std::optional<TileWorkerStatus> TileCoordinator::find_worker_status() const {

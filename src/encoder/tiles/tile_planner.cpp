@@ -13,7 +13,6 @@ constexpr Duration update_interval = 100ms;
 constexpr Duration renewal_interval = 1s;
 constexpr Duration max_frame_gap = 300ms;
 
-constexpr std::size_t tiles_per_spare = 8;
 // Leaves ids for the replacements of failed encoders.
 constexpr std::size_t max_listed_count = 48;
 // The first tiles wait this long for the slower encoders to connect, or they would be overloaded.
@@ -57,7 +56,8 @@ bool TilePlanner::has_frames(TimePoint now) const {
   return now < frame_arrival_time_ + std::max(max_frame_gap, 3 * frame_interval_);
 }
 
-std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& previous) {
+std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& published) {
+  const TilePlan previous = RepeatPlanner::remove_repeats(published);
   const bool has_failure = std::ranges::any_of(
       previous.tiles, [&](const TileAssignment& tile) { return monitor_.has_failed(now, tile); });
   if (!has_failure && now < next_update_time_) return std::nullopt;
@@ -85,10 +85,11 @@ std::optional<TilePlan> TilePlanner::update_plan(TimePoint now, const TilePlan& 
   model_.choose_effort_levels(now, plan.tiles);
   plan.needed_encoder_count = std::max(demand.tile_count, count_boxes(plan.tiles));
   recruit_encoders(now, previous, plan);
+  if (!plan.is_trial) repeats_.assign_repeats(monitor_, list_ready_spares(plan.tiles), plan.tiles);
 
   const bool is_current =
       plan.is_trial == previous.is_trial && plan.planner == previous.planner && now < renewal_time_;
-  if (plan.tiles == previous.tiles && (plan.tiles.empty() || is_current)) return std::nullopt;
+  if (plan.tiles == published.tiles && (plan.tiles.empty() || is_current)) return std::nullopt;
   // The rigs may already be sending the next frame, and any moved box would lose a part of it.
   return number_plan(now, previous, std::move(plan),
                      !has_failure    ? 2.5
@@ -112,6 +113,15 @@ std::vector<TileAssignment*> TilePlanner::list_ready_spares(TileList& tiles) con
 // An encoder that loses its box stays connected as a spare, in case it has only stalled. Returns
 // true if no spare could take a box.
 bool TilePlanner::replace_failed_encoders(TimePoint now, TileList& tiles) {
+  for (TileAssignment* spare : list_ready_spares(tiles)) {
+    for (TileAssignment& tile : tiles) {
+      if (tile.box && repeats_.is_repeating(spare->encoder, tile.encoder) &&
+          monitor_.has_failed(now, tile)) {
+        monitor_.exclude_encoder(now, tile.encoder);
+        std::swap(spare->box, tile.box);
+      }
+    }
+  }
   std::vector<TileBox> vacant_boxes;
   for (auto tile = tiles.begin(); tile != tiles.end();) {
     const bool has_failed = monitor_.has_failed(now, *tile), is_spare = !tile->box;
@@ -219,7 +229,7 @@ TileList TilePlanner::assign_boxes(TileList tiles, std::size_t tile_count) const
 // still have a higher fraction of what it needs.
 void TilePlanner::recruit_encoders(TimePoint now, const TilePlan& previous, TilePlan& plan) {
   const std::size_t needed_count = plan.needed_encoder_count;
-  const std::size_t count = needed_count + 1 + needed_count / tiles_per_spare;
+  const std::size_t count = needed_count + RepeatPlanner::count_spares(needed_count);
   // An encoder that is slow to connect may be outside the venue's network.
   const auto is_usable = [&](const TileAssignment& tile) {
     return tile.box || monitor_.is_ready(tile) ||
@@ -239,7 +249,7 @@ void TilePlanner::recruit_encoders(TimePoint now, const TilePlan& previous, Tile
   // Leaves room for the boxes, and for a later planner's name.
   constexpr std::size_t max_box_size = 12, reserved_size = 80;
   std::size_t size = reserved_size + plan.stage.size();
-  const auto get_size = [](const NodeName& encoder) { return encoder.size() + 4 + max_box_size; };
+  const auto get_size = [](const NodeName& encoder) { return encoder.size() + 5 + max_box_size; };
   for (const TileAssignment& tile : plan.tiles) size += get_size(tile.encoder);
 
   std::vector<NodeName> pool = pool_;

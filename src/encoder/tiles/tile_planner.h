@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "encoder/tiles/load_model.h"
+#include "encoder/tiles/repeat_planner.h"
 #include "encoder/tiles/tiling_trigger.h"
 
 namespace voxcast {
@@ -26,8 +27,8 @@ class TilePlanner {
   bool has_frames(TimePoint now) const;
   bool needs_tiles() const { return trigger_.needs_tiles(); }
 
-  // Returns the successor of previous, if one is due. The monitor's health is that of previous.
-  std::optional<TilePlan> update_plan(TimePoint now, const TilePlan& previous);
+  // Returns the successor of published, if one is due. The monitor's health is that of published.
+  std::optional<TilePlan> update_plan(TimePoint now, const TilePlan& published);
 
  private:
   std::vector<TileAssignment*> list_ready_spares(TileList& tiles) const;
@@ -47,6 +48,7 @@ class TilePlanner {
   LoadModel model_;
   PoolMonitor monitor_;
   TilingTrigger trigger_;
+  RepeatPlanner repeats_;
 
   ClusterTime frame_time_;
   TimePoint frame_arrival_time_ = TimePoint::min();

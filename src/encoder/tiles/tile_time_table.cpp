@@ -1,6 +1,7 @@
 #include "encoder/tiles/tile_time_table.h"
 
-#include <iterator>
+#include <algorithm>
+#include <utility>
 
 namespace voxcast {
 namespace {
@@ -23,21 +24,29 @@ void TileTimeTable::record_frame(const NodeName& name, const TileFrameReport& fr
   auto entry = open_frames_.lower_bound(frame.capture_time - frame_interval / 2);
   if (entry == open_frames_.end() || entry->first > frame.capture_time + frame_interval / 2)
     entry = open_frames_.try_emplace(frame.capture_time).first;
-  entry->second.durations.emplace(frame.duration, &encoder);
-  entry->second.age = std::max(entry->second.age, frame.age);
+  const auto copy = std::ranges::find(entry->second, frame.box,
+                                      [](const FinishedTile& tile) { return tile.frame.box; });
+  if (copy == entry->second.end()) {
+    entry->second.push_back({frame, &encoder});
+  } else if (frame.age < copy->frame.age) {
+    *copy = {frame, &encoder};
+  }
   while (open_frames_.begin()->first < frame.capture_time - 2 * max_frame_age)
-    close_frame(open_frames_.extract(open_frames_.begin()).mapped());
+    close_frame(std::move(open_frames_.extract(open_frames_.begin()).mapped()));
 }
 
-void TileTimeTable::close_frame(const OpenFrame& frame) {
+void TileTimeTable::close_frame(OpenFrame frame) {
+  std::ranges::sort(frame, {}, [](const FinishedTile& tile) { return tile.frame.duration; });
   const auto get_duration = [&](std::size_t percent) {
-    return std::next(frame.durations.begin(), (frame.durations.size() * percent - 1) / 100)->first;
+    return frame[(frame.size() * percent - 1) / 100].frame.duration;
   };
   half_.add_sample(get_duration(50));
   most_.add_sample(get_duration(90));
   all_.add_sample(get_duration(100));
-  ages_.add_sample(frame.age);
-  ++frame.durations.rbegin()->second->times.last_frame_count;
+  ages_.add_sample(std::ranges::max(frame, {}, [](const FinishedTile& tile) {
+                     return tile.frame.age;
+                   }).frame.age);
+  ++frame.back().encoder->times.last_frame_count;
 }
 
 StageTileTimes TileTimeTable::get_times(const TilePlan& plan) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "delivery/sample_window.h"
 #include "protocol/tile_messages.h"
@@ -40,12 +41,13 @@ class TileTimeTable {
     TileTimes times;
     Window durations;
   };
-  struct OpenFrame {
-    std::multimap<Duration, Encoder*> durations;
-    Duration age{};
+  struct FinishedTile {
+    TileFrameReport frame;
+    Encoder* encoder = nullptr;
   };
+  using OpenFrame = std::vector<FinishedTile>;  // The fastest encoder of each box.
 
-  void close_frame(const OpenFrame& frame);
+  void close_frame(OpenFrame frame);
 
   std::map<NodeName, Encoder> encoders_;
   std::map<ClusterTime, OpenFrame> open_frames_;

@@ -139,7 +139,9 @@ void TileWorker::submit_frame(TimePoint now, CapturedFrame frame) {
   std::erase_if(started_frames_, [&](const auto& entry) {
     return now - entry.second.start_time > 2 * max_frame_age;
   });
-  started_frames_[frame.capture_time] = {now, level};
+  TileBox& box = (started_frames_[frame.capture_time] = {now, level}).box;
+  std::ranges::copy(tile->min, box.min.begin());
+  std::ranges::copy(tile->end, box.end.begin());
   // Several encoders that correct the rigs from different parts of the stage would compete.
   for (ImageCalibration& calibration : frame.calibrations)
     calibration.is_comparable &= is_calibrating_;
@@ -186,7 +188,8 @@ bool TileWorker::record_layer(TimePoint now, const EncodedLayer& layer) {
                  .cell_count = frame.cell_count,
                  .point_count = point_count,
                  .effort_level = static_cast<std::uint8_t>(frame.effort_level),
-                 .is_complete = layer.layer_count == layer.full_layer_count};
+                 .is_complete = layer.layer_count == layer.full_layer_count,
+                 .box = frame.box};
   restore_effort(frame.cell_count);
   started_frames_.erase(entry);
   return true;

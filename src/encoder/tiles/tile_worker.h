@@ -56,6 +56,7 @@ class TileWorker {
     TimePoint start_time;
     int effort_level = 0;
     bool is_published = false;
+    TileBox box = {};
     std::uint32_t cell_count = 0;
   };
 

@@ -150,6 +150,22 @@ TEST_F(TileCoordinatorTest, ASlowEncoderLosesWork) {
   EXPECT_EQ(count_incomplete_frames(2s), 0);
 }
 
+TEST_F(TileCoordinatorTest, ASpareRepeatsASlowTileOfALargeStageAndTakesItOverAtOnce) {
+  start_show(20, 11);
+  network.run_for(2s);
+  const auto count_last_copies = [&] { return std::prev(finished_frames.end(), 4)->second.size(); };
+  const std::size_t copy_count = count_last_copies(), tile_count = count_tiles();
+  ASSERT_GE(tile_count, 10U);
+  const NodeName encoder = get_tile_encoder();
+  slowdowns[encoder] = 1.4;
+  network.run_for(500ms);
+  EXPECT_EQ(count_last_copies(), copy_count + 1);
+  EXPECT_EQ(count_tiles(), tile_count);
+  kill_node(encoder);
+  EXPECT_EQ(count_incomplete_frames(600ms), 0);
+  EXPECT_EQ(count_last_copies(), copy_count);
+}
+
 TEST_F(TileCoordinatorTest, RepeatedShortStallsCostOnlyTheirOwnFrames) {
   start_show(7, 4);
   network.run_for(3s);
