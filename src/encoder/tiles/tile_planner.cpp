@@ -17,8 +17,9 @@ constexpr Duration max_frame_gap = 300ms;
 constexpr std::size_t max_listed_count = 48;
 // The first tiles wait this long for the slower encoders to connect, or they would be overloaded.
 constexpr Duration max_start_delay = 700ms;
-// One encoder copes with this multiple of the target duration, since it overlaps frames.
-constexpr double max_untiled_encoder_count = 2.1;
+// Tiles may end with a demand of this many encoders. One copes with about 2.1, but a base encoder
+// may be slower, and a wrong end costs every viewer 2 to 3 s of detail.
+constexpr double max_untiled_encoder_count = 1.35;
 
 // A spare takes the tile of an encoder that has this multiple of the median cost. If a tile that
 // cannot be divided takes that multiple of the target, so does any spare that may be faster.
