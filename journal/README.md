@@ -75,7 +75,8 @@ Each bug's cause and fix has an entry in [bugs/](bugs/README.md).
 | [encoder-allocator](encoder-allocator.md) | TCMalloc and a resident heap against page faults at a cut; no trial of a busy encoder |
 | [tile-design](tile-design.md) | One stage on many encoders: margins, tracking, missing tiles and the base layer |
 | [tile-planning](tile-planning.md) | Who plans tiles, how many, saturated and cold tiles, spares against hot standbys |
-| [tile-time-table](tile-time-table.md) | Where the time of a tiled frame goes |
+| [tile-time-table](tile-time-table.md) | Where the time of a tiled frame goes: page faults, repeated tiles, hard cases, a tile's calibration |
+| [tiled-audiences](tiled-audiences.md) | Why tiled stages failed with large audiences, and what tiles cost a relay |
 | [tiles-to-viewers](tiles-to-viewers.md) | One selector for all tiles, tile blocks, late tiles, and scoring them |
 | [unbuilt-decoder-designs](unbuilt-decoder-designs.md) | A temporal context for geometry, skipping hidden surface, and decoding on arrival: measured, not built |
 | [repeated-cells](repeated-cells.md) | The temporal filter, geometry deltas, repeated slices and block tracks |

@@ -59,7 +59,7 @@ Cells are failures; stalls. The complete fraction includes the start.
 
 Repeats gain one to three points under stalls and lose as much under failures, and they double the switches. I suspect that the relay alternates between two copies, each time in key form, but did not trace it. The ages
 are from before viewers stopped lengthening their delay for a dead tile. Hot standbys take twice the encoders and the backbone. They would be worth another look for an archive that must be complete.
-Even a spare is optional: neighbours are already connected, and divide a lost box one frame later.
+[Real machines later showed](tile-time-table.md#repeats-hot-standbys-or-smaller-tiles) that repeats do pay on a stage of many tiles. Even a spare is optional: neighbours are already connected, and divide a lost box one frame later.
 
 ## What real machines found
 The first run on 40 machines had 13 to 19 tiles of 22 to 33 ms, and a last tile of 160 ms.
@@ -92,10 +92,10 @@ Eight real tiles on an overloaded machine gave viewers 10 invalid frames (P1). T
 
 ## Slices
 Slices of 40,000 voxels are small at 2 mm, and the limit of 56 applies to each tile. 20 tiles had 169 slices, and 1.30 times the delta-form bytes of one frame at the 16 mm rung. Slices of the area that they have at 4 mm give 1.17.
-One tile's latency on four cores did not change beyond the noise: 30, 27 and 21 ms against 25, 28 and 20. The largest part of the rest is each tile's own layer 0, whose colors are finer than a large frame's.
+One tile's latency on four cores did not change beyond the noise: 30, 27 and 21 ms against 25, 28 and 20. The largest part of the rest was each tile's own layer 0, whose colors were finer than a large frame's, and which has no delta form: 8.1 kB in 34 tiles, against 2.1.
+Twice its color step gives 5.8 kB, and 1.18 times the bytes instead of 1.24; four times would give about 1.15. The tracks above it keep their steps, so only a bare trunk has coarser colors.
 
 ## Open
 - The simulator's tiles are subsets of an untiled frame's slices, with costs from 4 mm scenes. It has no page faults, and fuses too cheaply at 2 mm.
-- In `world` on 40 real encoders, five ran the base layer. That was not traced.
 - The top-down cuts are greedy: 12 equal bodies gain nothing from a seventh tile.
 - An encoder that starts a large stage still asks for whole images first, and takes about a second to give that up.

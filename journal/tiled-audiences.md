@@ -46,6 +46,11 @@ A viewer of a tiled frame gave the second level the rank of a distant slice, and
 By the profiles, that saves about a fifth; the single timings do not show it. Tiles still cost 1.1 to 1.5 times an untiled stage. Most of the rest for viewers without a pose is that their blocks are private: parity and copies are 10% of the profile, against about 3%.
 Shared tile blocks were not built. Each viewer has its own rung for every slice, so few would be equal unless such viewers were limited to whole layers again.
 
+## `band` with 20,000 viewers
+After these changes it still had 36% good seconds, against 19%, and 5 to 7 layers. Its 6 to 10 tiles were on time: 21 to 24 ms for the last. But base layers were 40 to 95 ms older at the first tier than at the roots.
+Each root and each relay of that tier sent 530 to 680 Mbit/s, and several share a machine whose tunnel carries 1 Gbit/s. I infer that the tunnels were saturated; no run with fewer relays to a machine has confirmed it.
+A relay with viewers takes every tile in every form. [Limits for each tile](tile-path.md#not-built) would lower that.
+
 ## Open
 - A single tile on a faster machine costs the relays that factor, where a move of the base layer to that machine would not.
 - A trial of tiles on a machine that it shares with the base encoder slows that encoder for up to 3 s.
