@@ -24,7 +24,7 @@ so the reserve was touched in a second arena, which unmaps each heap that become
 | Before | 19; 42; 147 | 63; 220, in the run before the trace | 163 | 1,102 |
 | TCMalloc, and a tile's fine layers at the priority of its fusion; not measured apart | 19; 36; 79 | 45; 135 | 165 | 745 |
 | Other, quieter machines: **spares repeat the slowest tiles (chosen)** | 17; 30; 79 | 30; 134 to 145 | 131 | 747 |
-| The same machines, with more steal on six of them: a target of 14 ms, 29 to 37 tiles (`SMALL`) | 13; 25; 66 | 37; 205 | 142 | 743 |
+| The same machines, with more steal on six of them: a target of 14 ms, 29 to 37 tiles (`3c187e49`) | 13; 25; 66 | 37; 205 | 142 | 743 |
 
 The third row's machines and rigs were quieter than the second's, so those two do not show what repeats gain. Within that run, the slowest of *all* copies took 28 to 74 ms at the median of each 2 s, and 36 in the middle one.
 
