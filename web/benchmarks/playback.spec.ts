@@ -32,7 +32,7 @@ test("seek and return to live", async ({ page }) => {
     await page.evaluate(() => (window.displayedFrames = []));
     const startTimeMs = Date.now();
     await page.keyboard.press(key);
-    const findFrame = async () =>
+    const findFrame = async (): Promise<Window["displayedFrames"][number] | undefined> =>
       (await viewer.getFrames()).find(
         (frame) => frame.captureTimeMs >= liveFrame.captureTimeMs === isLive,
       );
