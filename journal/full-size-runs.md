@@ -182,3 +182,25 @@ and was the deepest in 38%. The relays' machines computed for 6% of the time, sp
 
 **Separate machines answered the question that question 5 left.** Relay threads ran on 27 cores and waited for 2.6. Beside the load generators they had waited as long as they ran, so that wait came from the layout.
 The MTU itself changed nothing that I could see: no datagram exceeds 1,172 bytes.
+
+## Question 8
+
+### First runs: commit f0c32fee
+
+53 audience hosts of 8 cores, and 40 encoders on machines of 4. Both runs are invalid, and both break P3 and P5, but nobody was evicted or left waiting.
+
+| 20,000 viewers | `arena.toml` | `band.toml` |
+|---|---|---|
+| Mean steal of the relays' hosts | 2.7% | 3.8% |
+| Good seconds: all; the valid parts | **86%; 89%** | **36%; 38%** |
+| Recovery, ms; lowest frame rate | **9,383; 0** | **8,833; 0** |
+
+Both failures were the tunnels' 1 Gbit/s, which the relays did not know, since the scenarios give them 10.
+
+- **Three hosts of the arena lost both of their relays,** so 400 viewers each, at 12 Mbit/s, moved into one tunnel with a deep queue. They had no picture until their relays returned, and 9,700 of the 12,100 seconds without a frame were theirs.
+  The simulator shows the same with 40 viewers whose link falls from 800 to 45 Mbit/s, with a buffer of 32 MiB, as 70% of the relays fail: 3.6 to 9 s on six seeds. Their new sessions take the queue for the path.
+  Counting every round trip beyond 100 ms as the downlink's only lowered the mean longest freeze from 6.7 to 5.9 s, so it was not kept. This is [T24-1](bugs/deep-buffer-near-base-rate.md), and it is open.
+- **The band's root and inner hosts each forwarded six streams of tiles,** and their tunnels dropped up to 22% of the packets.
+
+Quiet hosts of the arena had 98%, except for 2 to 4 s after a tile encoder's loss and after each cut that changed the tiles.
+The last runs therefore have another layout, and **are not comparable as a measure of the code:** 48 hosts, so that each has at least three relays; two root hosts in each region; and two subregions for each host of the band.

@@ -28,4 +28,14 @@ other seeds instead of 5. A sender that starts behind the queue cannot measure i
 Of the fresh seeds 5001 to 5020, 5 fail, and one of `downloads`. In 5001, a viewer changes its relay behind the queue, and then freezes for 3 s.
 
 **Tests.** `Padding`, `DetailFadesOutAsADownloadsQueueApproachesTheDeadline`, `LostFramesBehindALongQueueCauseNoFailover`, and seeds 771001 and 771023 in `KnownSeeds`.
-Seed 2001 was the expected failure. It now passes [by chance](../marginal-seeds.md#marks).
+
+**Seed 2001** was an expected failure of 0.2.0. It passed [by chance](../marginal-seeds.md#marks) for a while, and is marked again, at its 5 fps. Changes of the playout and the dialer flipped it, so the mark is not strictly a cost of the
+padding's deletion, although the padding was the only remedy for such a queue. They are no regression: of seeds 2001 to 2040, 20 failed before them and 12 fail now. Its viewer changes relays behind the queue, and the new sender
+takes 100 ms of that queue for the path. Three fixes left all 12 failing, and none was kept:
+
+| Attempt | Seed 2001, fps | Mean longest freeze, ms | Bad seconds, % |
+|---|---|---|---|
+| None | 5 | 1,045 | 15.3 |
+| Any round trip beyond 100 ms counts as the downlink's | 8 | 964 | 15.2 |
+| Such a session ignores a viewer's smaller clock error | 8 | 984 | 15.1 |
+| Either, and detail ends 50 ms before the deadline instead of 20 | 13 | 928 | 15.7 |

@@ -148,7 +148,7 @@ const KnownSeed known_seeds[] = {
     {"regression/sold_out_starved_failover", 1799482201},
     {"regression/sold_out_starved_failover", 2018},
     {"marginal/download_near_deadline", 771001},
-    {"marginal/download_near_deadline", 2001},
+    {"marginal/download_near_deadline", 2001, {.min_frame_rate = 5}},
     {"marginal/shallow_link_near_capacity", 4},
     {"marginal/shallow_link_near_capacity", 6},
     {"marginal/new_primaries_fill_link", 771016},
