@@ -197,7 +197,7 @@ The MTU itself changed nothing that I could see: no datagram exceeds 1,172 bytes
 
 Both failures were the tunnels' 1 Gbit/s, which the relays did not know, since the scenarios give them 10.
 
-- **Three hosts of the arena lost both of their relays,** so 400 viewers each, at 12 Mbit/s, moved into one tunnel with a deep queue. They had no picture until their relays returned, and 9,700 of the 12,100 seconds without a frame were theirs.
+- **Three hosts of the arena lost both of their relays,** so 400 viewers each, at 12 Mbit/s, moved into one tunnel with a deep queue. They had no picture until their relays returned, and 10,100 of the 12,100 seconds without a frame were theirs.
   The simulator shows the same with 40 viewers whose link falls from 800 to 45 Mbit/s, with a buffer of 32 MiB, as 70% of the relays fail: 3.6 to 9 s on six seeds. Their new sessions take the queue for the path.
   Counting every round trip beyond 100 ms as the downlink's only lowered the mean longest freeze from 6.7 to 5.9 s, so it was not kept. This is [T24-1](bugs/deep-buffer-near-base-rate.md), and it is open.
 - **The band's root and inner hosts each forwarded six streams of tiles,** and their tunnels dropped up to 22% of the packets.
