@@ -1,6 +1,6 @@
 # Figures of earlier versions
 
-Sections of the performance pages that compared old commits, as they stood before 0.3.0. "This version" is commit `947e099` of 0.1.0, and "the baseline" is
+Sections of the performance pages that measured or compared old commits, as they stood before 0.3.0. "This version" is commit `947e099` of 0.1.0, and "the baseline" is
 [`d46c503`](baseline.md). [The figures of 6c8a6fd](release-figures.md) are older, and the current ones are in [docs/performance](../docs/performance/README.md).
 
 ## The arena with 600 viewers
@@ -260,3 +260,102 @@ In `overload`, every join was admitted or refused within 415 ms.
 
 In `regression/starved_standby`, the primary encoder crashes while its standby has 0.05 cores. At `947e099`, on an overloaded host, the median recovery was 1,031 ms,
 and **three of eight runs failed P3**. Running beside it, the baseline had 800 ms and failed two of nine.
+
+## The simulated arena
+
+`voxcast simulate-gate benchmarks/cluster/arena.toml --seed 30001 --seed-count 10 --cohorts`. Every run met every required criterion.
+[Cluster](../docs/performance/cluster.md) has it on real processes.
+
+| Cohort | Bad seconds | Switches a minute | Longest freeze, ms | Audio gap, ms | Excess age, ms | Error, mm | Luma, dB | Mbit/s |
+|---|---|---|---|---|---|---|---|---|
+| All 40 viewers | **1.6%** | 18 | 2,746 | 1,073 | 233 | 3.4 | 32.3 | 14.9 |
+| Broadband | 0 | **6.5** | 85 | 10 | **135** | 3.4 | 33.2 | 22.1 |
+| Busy Wi-Fi | 0.9% | 11 | 136 | 82 | 229 | 3.6 | 31.9 | 11.0 |
+| Household | 0.6% | 11 | 111 | 52 | 238 | 3.4 | 32.5 | 14.2 |
+| Mobile | 0.3% | 9 | 96 | 38 | 215 | 3.4 | 32.9 | 18.2 |
+| Narrow link | 0.05% | 6 | 81 | 4 | 205 | 3.6 | 32.0 | 5.6 |
+| Recorded LTE, with its outages | 24% | 59 | 2,746 | 1,073 | 2,077 | 3.7 | 31.2 | 3.1 |
+| Watch party | 1.0% | 17 | 150 | 94 | 230 | 3.5 | 32.3 | 13.0 |
+| Weak headset | 0 | 7 | 83 | 6 | 133 | 4.3 | 32.1 | 16.8 |
+
+Each fault costs the viewers that it affects two quality switches, since a few frames have only the base layer.
+
+## Simulated links
+
+`voxcast simulate-gate scenarios/links scenarios/marginal/venues.toml --seed 30001 --seed-count 7`. Every run met every
+required criterion. `scenarios/gate_baseline.json` has all cohorts of all files.
+
+| File | Situation | Bad seconds | Switches a minute | Longest freeze, ms |
+|---|---|---|---|---|
+| `steady` | 5-16 Mbit/s | 0 | 0 | 73 |
+| `rate_drop`; `rate_drop_heavy` | 60 to 8 Mbit/s in 200 ms | 0.0%; 0.1% | 14; 22 | 92; 103 |
+| `loss_and_jitter` | Up to 5% loss, or 120 ms of jitter | 0.3% | 11 | 95 |
+| `lossy_backbones` | Loss between regions | 0.0% | 21 | 87 |
+| `unsteady_links` | Varying links | 0.4% | 12 | 154 |
+| `difficult_paths` | Unusual paths, and lost feedback | 3.5% | 9 | 1,546 |
+| `shared_link`; `shared_link_churn` | Two or four headsets on a link; joining and leaving every 8 s | 0.6%; 1.3% | 12; 67 | 108; 167 |
+| `venues` | 40 headsets on 70-100 Mbit/s | 2.3% | 51 | 124 |
+| `downloads` | Downloads that fill buffers of up to 560 ms | 11% | 46 | 5,981 |
+| `lte_traces` | Four traces, with their outages | 13% | 55 | 34,410 |
+| `slow_decoder` | A decoder that slows down, or heavier content | 0.9% | 4 | 164 |
+
+On real processes, one run with 50 headsets on 100 Mbit/s kept at least 21 fps, with **83%** good seconds; simulation gives 98%. Its host
+was busy, and the encoder omitted layers from four frames in five.
+
+## Against a sender that knows the future
+
+`delivery_benchmark FILE --seed 8001 --seed-count 10` runs such a sender on a file's links, without the cluster or its faults.
+
+| Situation | Voxcast | That sender |
+|---|---|---|
+| `links/downloads.toml`, bad seconds | 11.2% (seeds 30001-30007) | 6.6% |
+| `marginal/download_near_deadline.toml`, runs in which one of 20 viewers falls under P5's 15 fps | **11 of 30** (seeds 2001-2030) | 4 of 10 |
+
+In the second file, a download on 5-6 Mbit/s fills a buffer of about 300 ms, so its queue passes the frames' deadline until it backs off.
+
+## Simulated failover
+
+| Fault | Scenario | Seeds 1, 2 and 3 |
+|---|---|---|
+| Relay crash, pause, cut or lack of CPU; a second fault during recovery; failover without etcd | `relay_faults` | 156, 122, 200 |
+| Every relay of a region | `region_loss` | 578, 256, 256 |
+| Three times the capacity joins, and half of the relays fail twice | `overload` | 100, 267, 111 |
+| Every relay at 10% of its egress, then at 40% of its CPU | `starved_relays` | 133, 122, 122 |
+
+```sh
+voxcast simulate scenarios/NAME.toml --scale cores_8 --coarse-content --seed N
+```
+
+Every criterion of these runs holds. When 190 of 200 relays lose power at once (`benchmarks/cluster/last_relays.toml`), the last of 60 viewers
+plays again after 1.5 to 2.0 s on nine seeds. A larger audience has a longer tail, since each viewer tries the relays in a random order.
+A browser's handshake takes five round trips: in a model of that outage, half of the browsers return within 0.9 s, and 90% within 2.8 s.
+
+## Joining during an outage
+
+400 viewers join while the busiest 5 of 20 relays lose power. Each has the [16 addresses](../docs/deployment.md#the-shows-address) of a DNS answer.
+
+| Engine | Seeds | Slowest answer to a join |
+|---|---|---|
+| `loadtest`, on 8 cores of an AMD EPYC virtual machine | 1 to 8 | 502 to 590 ms |
+| `simulate --coarse-content` | 1 to 40 | 484 to 628 ms |
+
+```sh
+voxcast loadtest benchmarks/cluster/join_during_outage.toml --seed N
+```
+
+## Fusion and encoding
+
+Commit `845fafa` on a 32-core AMD EPYC (family 25), with the rows running at once on separate virtual cores. Each cell is the median of
+three runs, with the worst in parentheses. Latencies run from the last image's arrival. Times are in milliseconds, and **bold** marks a missed target.
+
+| Scene | Cores | Base layer, p50 | Last layer, p50 | Last layer, p99 | Its target | CPU per frame |
+|---|---|---|---|---|---|---|
+| `dance` | 4 | 7.4 (7.6) | 22.0 (22.6) | **33.5** (37.0) | 15 | 45 (49) |
+| `trio` | 4 | 11.6 (12.6) | 23.7 (24.4) | 34.5 (34.7) | | 64 (64) |
+| `trio` | 8 | 11.0 (12.1) | 21.6 (23.7) | **30.8** (35.2) | 15 | 62 (69) |
+| `choir` | 16 | 17.4 (18.0) | 33.6 (34.6) | **49.7** (53.7) | 25 | 228 (231) |
+
+Every run completes 30 frames a second with every layer. A larger frame has [fewer delta forms](../docs/capture.md#overload), so `trio` costs little more than `dance`.
+Fusion takes about 7 ms of the CPU time for `dance`, 15 ms for `trio` and 54 ms for `choir`.
+
+Eight cores are only **1.1** times as fast as four for `trio`, against a target of 1.5. [Overload](../docs/performance/overload.md) has an encoder that lacks CPU.

@@ -22,7 +22,7 @@ popularity, 55 viewers waited for the whole outage, 8.4 s (real processes; 7.8 s
 
 The client's search was already right for such an answer, so the change is to the documented deployment, and to the harness, which must give
 viewers the same. Its first three addresses are drawn as before, and the other 13 uniformly. The slowest answer is then 484 to 628 ms on 40
-simulated seeds; [real runs](../docs/performance/failover.md#joining-during-an-outage) agree.
+simulated seeds; [real runs](earlier-figures.md#joining-during-an-outage) agree.
 
 The load test's browsers still load the page from their first contact, and try the next after 8 s. They do not model a CDN.
 
