@@ -133,7 +133,11 @@ class RigCalibrator::Implementation {
       is_suspect.assign(views.size(), false);
     const std::vector<bool> is_outlying = find_outlying_images(matches, is_suspect);
     const auto distances_m = compute_median_distances(matches, is_outlying, is_suspect);
-    remaining_converging_count_ = std::max(remaining_converging_count_ - 1, 0);
+    // A tile may hold almost no surface for a while, which says nothing about the rigs.
+    const auto overlap_count =
+        std::ranges::count_if(distances_m, [](auto distance_m) { return !!distance_m; });
+    if (!are_cropped || 2 * overlap_count > std::ssize(views))
+      remaining_converging_count_ = std::max(remaining_converging_count_ - 1, 0);
     for (std::size_t index = 0; index < views.size(); ++index) {
       views[index].has_overlap = distances_m[index].has_value();
       if (views[index].has_overlap) update_alignment(views[index], is_outlying[index]);
@@ -148,7 +152,9 @@ class RigCalibrator::Implementation {
       RigCorrection correction = propose_correction(view, index, matches);
       if (has_search_stalled(view, distances_m[index])) restart_search(*view.rig, correction);
       correction.version += correction != view.correction;
-      calibrations[view.rig_name] = {correction, distances_m[index],
+      std::optional<float>& distance_m = last_distances_m_[view.rig_name];
+      if (!are_cropped || distances_m[index]) distance_m = distances_m[index];
+      calibrations[view.rig_name] = {correction, distance_m,
                                      defect_detectors_[view.rig_name].add_frame(
                                          *view.image, distances_m[index], median_sample_count)};
     }
@@ -295,6 +301,7 @@ class RigCalibrator::Implementation {
   }
 
   std::map<NodeName, RigState> rigs_;
+  std::map<NodeName, std::optional<float>> last_distances_m_;
   std::map<NodeName, RigDefectDetector> defect_detectors_;
   PairwiseEstimator geometry_{to_parameters(geometry_prior_deviations), distance_deviation_m};
   PairwiseEstimator color_{Eigen::Vector3d::Constant(log_gain_prior_deviation),

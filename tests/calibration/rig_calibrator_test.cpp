@@ -68,6 +68,7 @@ struct CalibratedStage {
       defects.clear();
       for (const auto& [name, calibration] : calibrator.add_frame(views)) {
         corrections[std::stoi(name)] = calibration.correction;
+        distances_m[std::stoi(name)] = calibration.surface_distance_m;
         if (calibration.defect != RigDefect::None) defects[std::stoi(name)] = calibration.defect;
         Bytes message;
         ByteWriter writer(message);
@@ -107,6 +108,7 @@ struct CalibratedStage {
   std::optional<std::array<float, 3>> tile_center;
   int covered_rig_index = -1;
   std::optional<std::array<double, 3>> crop_volume_m;
+  std::map<int, std::optional<float>> distances_m;
   std::map<int, RigDefect> defects;  // In the last frame.
 };
 
@@ -173,6 +175,18 @@ TEST(RigCalibratorTest, OneTileDoesNotMoveExactCameras) {
   EXPECT_THAT(stage.calibrate_frames(4, 0.6), IsEmpty());
   for (const RigCorrection& correction : stage.corrections)
     EXPECT_EQ(correction.geometry, RigCorrection().geometry);
+}
+
+TEST(RigCalibratorTest, AnEmptyTileKeepsTheDistancesAndDoesNotEndTheConvergence) {
+  CalibratedStage stage(dance_scene);
+  stage.crop_volume_m = dance_scene.volume_m;
+  stage.calibrate_frames(1);
+  const auto distances_m = stage.distances_m;
+  ASSERT_TRUE(distances_m.at(0));
+  stage.tile_center = {100, 0, 100};
+  stage.calibrate_frames(15);
+  EXPECT_EQ(stage.distances_m, distances_m);
+  EXPECT_TRUE(stage.calibrator.is_converging());
 }
 
 TEST(RigCalibratorTest, CameraThatMovedTooFarStaysMisaligned) {
