@@ -65,7 +65,11 @@ The rigs of these scenes are exact, yet each had up to eight corrections. One ti
 | From 0.8 mm | 0.6 to 0.7 | 1.7 to 2.1 |
 | **From 1.2 mm (chosen)** | 0 | 2.1 to 2.4 |
 
-That protects a stage that was calibrated beforehand, and costs one that was not. Samples of several tiles in one estimate would serve both.
+That protects a stage that was calibrated beforehand, and costs one that was not. Samples of several tiles in one estimate would serve both. `ensemble_small` had 86 to 92% good seconds before this change, with most of the loss
+in its first 10 s, and 99.8% in the simulator, which does not calibrate. I suspect this cause, but it has not been run again.
+
+On a machine with a load of 150 to 200, `test_tiles.py` failed in 3 of 10 runs: the calibrating tile was almost empty in its last frame, so `stage calibrate` reported rigs without overlap. A rig now keeps its last distance, and such frames do not count.
+One of eight runs then still reported all six rigs as not calibrated. That was not traced.
 
 ## What stands in the way
 The p99 of 70 ms allows 9 slow frames in 30 s. The start, the first 2 s of walking, in which bodies cross the cuts, the scene cut, and the scenario's stall and pause each have more, and a repeat starts three frames too late for them.
