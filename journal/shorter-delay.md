@@ -106,6 +106,39 @@ A trace of each viewer's frames sorted the arena's bad seconds by cause. Figures
 | Layers that only refine colors may use 60 or 80% of the decode budget | No change. In heavy scenes the decode time goes to the finest coded nodes and their upsampling |
 | 10 to 17% more decode time for the first rung with finer nodes | No change: the estimate was wrong by 37% |
 
+### Result
+Real processes at `cores_32`, with the trace, one run each. Seed 11 is at `c1091c3c`, before the last three changes of the first table, and half of its viewers had the lower margin. Seed 1 is at `1dc89c7b`, on a VM that waited 18 s for its host.
+
+| arena.toml | Floor | Seeds 11, 1 |
+|---|---|---|
+| Peak age on broadband, ms | 222 | **237, 251: missed** |
+| The worst other cohort but LTE | 325 | 318, 322 |
+| Good seconds, % | 98.6 | **98.56, 98.28: missed** |
+| The same on LTE | 83 | 84.2, 83.7 |
+| Switches a minute, worst cohort but LTE | 25 | **27, 36: missed** |
+| Browsers; native viewers: good seconds without LTE, % (`cores_8`, one cycle of seed 11 at `1dc89c7b`) | 2 points | 97.0; 98.5 |
+
+| Cohort | Good seconds, % | Longest audio gap, ms | Seed 1: geometry error, mm; the baseline's | Luma, dB; the baseline's | The baseline's audio gap |
+|---|---|---|---|---|---|
+| `broadband` | 100, 100 | 0, 0 | 3.58; 3.55 | 32.19; 32.22 | 0 |
+| `busy_wifi` | 99.4, 98.9 | 140, **160** | 3.88; 3.73 | 31.80; 31.50 | 120 |
+| `narrow_link` | 99.8, 99.7 | 0, 0 | **4.19; 3.94** | 31.55; 31.41 | 40 |
+| `household` | 99.3, 98.9 | 60, 100 | 3.99; 3.82 | 31.95; 31.91 | 120 |
+| `watch_party` | 99.3, 99.0 | 280, 200 | 4.19; 3.99 | 31.56; 31.52 | 280 |
+| `mobile` | 99.6, 99.6 | 260, **160** | 3.61; 3.58 | 31.89; 31.83 | 120 |
+| `weak_headset` | 97.0, 95.2 | 0, 0 | 4.51; 4.45 | **30.11; 31.41** | 0 |
+| `recorded_lte` | 84.2, 83.7 | 920, **1,840** | 4.57; 4.14 | 29.97; 29.80 | 1,400 |
+
+On seed 1, `narrow_link` has 6.3% more geometry error than the baseline and `watch_party` 5.0%, where 5 are allowed. `weak_headset` has 1.3 dB less luma; the earlier run had 31.03. Its median lies between two rungs, and a run at `cores_8` had 30.45,
+but the loss was not traced. The audio gaps of `busy_wifi` and `mobile` are 40 ms above the baseline's on that seed, and within its range over three seeds.
+
+Simulated on six of the recorded traces, with 60 viewers and seed 77, good seconds changed by -0.1 to +0.7 points, and neither geometry error nor luma got worse. The longest audio gap, which follows a trace's outage, grew by up to 5%, and on EVDO by 9%.
+
+**What stands in the way.**
+- **Peak age.** On seed 11, broadband's mean frame is decoded at 187 ms and a second's latest one about 20 ms later. It stays on display for another 30 ms. The margin therefore has no more to give. Only shorter steps would: 25 ms of decoding, 17 of encoding, and 11 in relays.
+- **Good seconds.** LTE costs 0.8 of the 1.4 points that the floor allows, and base layers alone would cost it 0.5. Weak headsets cost 0.3 and 0.5. The probe's gain did not show on seed 1, where [the machine's cap](world-on-one-machine.md#a-cap-on-the-viewers-rates-while-the-machine-is-saturated) hit them too.
+  Freezes at the two relay failures cost about 0.15.
+
 ## Not built
 - **Decoding while the rest arrives** would save at most the transfer, 10 ms on broadband. The top layers are most of both the bytes and the decode time, and arrive last, so it needs blocks in slice order too.
 - **A budget for each address.** The four viewers of a link choose their relays independently, so most pairs never meet in one thread. The remembered share above gives them the gain at a cut without any coordination, and no budget can empty a deep buffer that filled before any feedback. [The earlier reasons](bugs/deep-buffer-near-base-rate.md#why-no-budget-for-each-address) still hold.

@@ -91,7 +91,7 @@ Simulated, the median quality deficit is 0, 0.5, 1.1 and 1.8 dB without a cap (1
 The cap needs three conditions, so that it stays off elsewhere. Under 20% of the machine is idle: the arena and band leave 35% or more. The relay uses 12% of a core, so it has something to free. And it waits for a CPU for 5% of the time, which
 neither a machine of its own nor a stall by the hypervisor causes.
 
-The two VMs differ, and the encoder got another allocator between those runs. One build with and without the cap, on 16 cores of a busy machine with 1,000 viewers and 11 relays, had 98% against 21% good seconds 110 ms away in the heavy scenes. The encoder completed 100%
+The two VMs differ, and the encoder got another allocator between those runs. On a third, quiet VM, a later build with the cap turned off had 75 and 47% on the shortened file (seed 12). One build with and without the cap, on 16 cores of a busy machine with 1,000 viewers and 11 relays, had 98% against 21% good seconds 110 ms away in the heavy scenes. The encoder completed 100%
 against 72% of its frames.
 
 **Cost.** The capped viewers received 7 Mbit/s instead of 13 or more, and lost 0.7 to 0.9 dB against the best that their links allow. The cap is one rate for all, chosen on a stage of 400,000 points. A much larger stage on a saturated machine would lose more; that was not measured.
@@ -99,3 +99,6 @@ against 72% of its frames.
 **Brief peaks.** In one of three quiet runs of `band.toml`, about 27 viewers lacked detail from 24 to 33 s, mostly in the front row, while the encoder kept its full effort. That is 3% of the show's seconds. It fits one
 saturated sample on one relay, whose cap then needs 10 s to rise from 12 to 40 Mbit/s; the cap itself was not logged. A cap now ends within 1.5 s if at most two samples caused it, after 10 s without any.
 Only a unit test covers that: neither show was run again on 32 cores with it.
+
+**A fault that remains.** Time that the hypervisor steals counts as not idle, and one sample of 250 ms sets the cap. In one arena run with 18 s of steal, the encoder shed layers at 108 s, and the relays then had a cap of 7 Mbit/s. The next four seconds had about 140 bad
+viewer-seconds, 0.2 points of that run; weak headsets need 40 Mbit/s. Stolen time should leave the denominator, and a cap should need two saturated samples.
