@@ -208,6 +208,19 @@ TEST_F(RewindServiceTest, QueuedReadsStartWithHeadsAndFailAfterTheQueueTimeout) 
   EXPECT_EQ(statuses[FetchPriority::DetailAhead], std::vector(running_count, 503));
 }
 
+TEST_F(RewindServiceTest, ServesPartsWithoutEtcdOnlyForTheDurationOfALease) {
+  record_for(5s);
+  const ShowTimeline timeline = fetch_timeline();
+  const SegmentIndex index = get_segment_index(timeline.get_start_time()) + 1;
+  ASSERT_TRUE(fetch_parts(timeline, index, {0}));
+  store.is_available = false;
+  clock.advance_by(timeline_lease_duration / 2);
+  EXPECT_TRUE(fetch_parts(timeline, index + 1, {0}));
+  EXPECT_FALSE(call_as_relay(rewind_routes::read_timeline, serialize_fields(stage)));
+  clock.advance_by(timeline_lease_duration / 2 + 100ms);
+  EXPECT_FALSE(fetch_parts(timeline, index, {0}));
+}
+
 TEST_F(RewindServiceTest, GivesARelayNothingElse) {
   record_for(3s);
   EXPECT_EQ(request_status(Role::Relay, archive_routes::read_segment,

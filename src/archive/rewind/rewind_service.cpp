@@ -62,17 +62,32 @@ Task<Result<RewindService::SharedView>> RewindService::get_view(StageName name) 
     co_return make_error(ErrorCode::PermissionDenied,
                          fmt::format("stage \"{}\" does not have rewind = true", name));
   }
-  Stage& stage = stages_.at(name);
-  auto outcome = stage.view;
-  if (!outcome) {
-    outcome = stage.view = std::make_shared<SharedOutcome<SharedView>>();
-    timer_.start_timer(max_timeline_age, [this, name](TimePoint, const Error&) {
-      if (stages_.contains(name)) stages_.at(name).view.reset();
-    });
-    tasks_.start_task(fetch_view(name, stage.refresh_count++ % refreshes_per_full_check == 0),
-                      [outcome](Result<SharedView> view) { outcome->set_result(std::move(view)); });
-  }
-  co_return co_await await_outcome(outcome);
+  co_return co_await await_outcome(refresh_view(stages_.at(name)));
+}
+
+// Starts a fetch, unless one has started within max_timeline_age.
+std::shared_ptr<RewindService::SharedOutcome<RewindService::SharedView>>
+RewindService::refresh_view(Stage& stage) {
+  if (stage.view) return stage.view;
+  const StageName name = stage.record.name;
+  auto outcome = stage.view = std::make_shared<SharedOutcome<SharedView>>();
+  timer_.start_timer(max_timeline_age, [this, name](TimePoint, const Error&) {
+    if (stages_.contains(name)) stages_.at(name).view.reset();
+  });
+  const auto set_view = [this, name, outcome](Result<SharedView> view) {
+    if (view && stages_.contains(name)) {
+      stages_.at(name).recent_view = *view;
+      timer_.start_timer(timeline_lease_duration,
+                         [this, name, view = *view](TimePoint, const Error&) {
+                           if (stages_.contains(name) && stages_.at(name).recent_view == view)
+                             stages_.at(name).recent_view.reset();
+                         });
+    }
+    outcome->set_result(std::move(view));
+  };
+  tasks_.start_task(fetch_view(name, stage.refresh_count++ % refreshes_per_full_check == 0),
+                    set_view);
+  return outcome;
 }
 
 Task<Result<RewindService::SharedView>> RewindService::fetch_view(StageName name,
@@ -113,11 +128,20 @@ Task<Result<std::string>> RewindService::read_parts(PartsQuery query) {
     co_return make_error(ErrorCode::InvalidInput,
                          "expected the key of a head, and part_indexes in increasing order");
   }
-  const Result<SharedView> view = co_await get_view(key.stage);
+  const auto matches_key = [&key](const SharedView& view) {
+    return view && !key.on_air_ranges.empty() &&
+           key.on_air_ranges == view->timeline.list_segment_ranges(key.id.segment_index);
+  };
+  // The relay's lease decides whether viewers get the parts, so they need not wait for etcd.
+  Result<SharedView> view = SharedView();
+  if (const auto stage = stages_.find(key.stage); stage != stages_.end()) {
+    view = stage->second.recent_view;
+    refresh_view(stage->second);
+  }
+  if (!matches_key(*view)) view = co_await get_view(key.stage);
   VOXCAST_CO_RETURN_IF_ERROR(view);
   // The relay's timeline may be from a node that is ahead of this one.
-  if (key.on_air_ranges.empty() ||
-      key.on_air_ranges != (*view)->timeline.list_segment_ranges(key.id.segment_index)) {
+  if (!matches_key(*view)) {
     co_return make_error(ErrorCode::Conflict,
                          fmt::format("the timeline differs in interval {}", key.id.segment_index));
   }

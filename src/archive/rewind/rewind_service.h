@@ -65,6 +65,8 @@ class RewindService {
   struct Stage {
     StageRecord record;
     std::shared_ptr<SharedOutcome<SharedView>> view;  // Null after max_timeline_age.
+    // The newest that has arrived. Null after timeline_lease_duration.
+    SharedView recent_view;
     std::uint64_t refresh_count = 0;
   };
 
@@ -77,6 +79,7 @@ class RewindService {
 
   template <typename Value>
   static Task<Result<Value>> await_outcome(std::shared_ptr<SharedOutcome<Value>> outcome);
+  std::shared_ptr<SharedOutcome<SharedView>> refresh_view(Stage& stage);
   Task<Result<SharedView>> get_view(StageName name);
   Task<Result<SharedView>> fetch_view(StageName name, bool checks_whole_show);
   Task<Result<std::string>> read_parts(PartsQuery query);
