@@ -1,4 +1,7 @@
+#include <malloc.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "archive/archive_node.h"
 #include "archive/archive_routes.h"
@@ -17,6 +20,7 @@ namespace {
 constexpr std::uint64_t reserved_disk_size = 512 << 20;
 constexpr int recording_thread_count = 2;  // A merge then does not delay the next second.
 constexpr int max_rewind_thread_count = 4;
+constexpr Duration heap_trim_interval = 60s;
 
 class ThreadedJobRunner : public JobRunner {
  public:
@@ -92,12 +96,22 @@ Status run_archive_role(RoleHost& host) {
                     std::bind_front(&ArchiveNode::handle_request, &node));
   for (int index = 0; index < rewind_thread_count; ++index)
     network.add_bulk_thread(set_background_priority);
+  // Each packing thread allocates in an arena of its own, which would keep its largest share of the
+  // rewind cache (journal/soak.md). A background thread must not hold the other arenas' locks.
+  std::uint64_t trimmed_read_count = 0;
+  const auto trim_timer =
+      process.get_loop().start_periodic_timer(heap_trim_interval, [&](TimePoint) {
+        const std::uint64_t read_count = node.get_status().service.rewind_read_count;
+        if (std::exchange(trimmed_read_count, read_count) != read_count)
+          jobs.start_job([] { malloc_trim(0); }, [](TimePoint, const Status&) {});
+      });
   host.run_role(node, [&](TimePoint) {
     nlohmann::json description = describe_archive(node.get_status(), disk);
     if (description["error"].get<std::string>().empty())
       description["error"] = viewings->get_error();
     return description;
   });
+  process.get_loop().cancel_timer(trim_timer);
   return {};
 }
 
