@@ -41,3 +41,22 @@ Two were far from what their users need. The others take at most 1.6 s, apart fr
 - **`encode --bitrate`** took 9.5 s for one second of frames. See [file-bitrate](file-bitrate.md).
 
 Not timed: `stage calibrate --empty`, `simulate-gate`, and the two new accessors of the viewer API.
+
+## Every feature through every interface
+
+The script now also covers rewinding, static exports, rendering, reports, cues, the HTTP API and the page, with sizes that nothing had been tuned to.
+[The table](../docs/performance/clients.md#commands-and-the-c-api) has the times. Only what reads the whole input grows with it. These stood out:
+
+| Gap | Cause | Outcome |
+|---|---|---|
+| A recording's second and third second had 6 of 12 layers | The first estimate of the decoder | Fixed; see [rewind](rewind.md#many-positions-in-a-long-show) |
+| The page's first frame took 1.8 s, against 0.03 s for `watch` | The benchmark's network had only loopback, so two WebRTC attempts failed first | 0.3 s with any other interface. A machine without a network still waits |
+| `stage hold` took 1.1 s on the large input | Not its samples, relays, revocations or cues, each of which gave 0.1 s. For 3 s after a stage is removed, the nodes apply a command within 0.1 s, but confirm it 0.5 s later; probably a relay awaits a child that has moved | Left; the script now waits for that to pass |
+| `replay verify` takes 4 s for 70 s | It decodes every frame | Left |
+| `replay export` takes 0.3 s for one second, and 0.8 s for 35 s (94 MB), with 0.15 s of CPU time | It mostly waits; not traced further | Left |
+
+Not timed: `stage calibrate --empty` and `--markers`, whose time is the operator's, and the C# binding, which only forwards to the C API.
+
+**Input as people save it.** Each text input of this release was rewritten with other encodings, line ends, white space and spellings: a camera path (27 variants), a list of tickets to revoke (12), a ticket's file (7),
+and the HTTP API's bodies for a cue (48) and a revocation (18). None was misread or crashed. The refusals were of invalid TOML, JSON or values, with two exceptions in the list of tickets. A line of only spaces is now skipped.
+An id with a trailing space is still refused, with its entry's number, since an id may contain spaces.

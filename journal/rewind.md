@@ -60,7 +60,7 @@ encoder on the same machine, which the old one's two threads could not.
 
 **Wrong guesses.**
 
-- `malloc` was a third of the archive's profile, so 28cb5359 parsed segments without copying the payloads. A second has about 1,000 slices, not the assumed 11,000: parsing and packing went
+- `malloc` was over a quarter of the archive's profile, so 28cb5359 parsed segments without copying the payloads. A second has about 1,000 slices, not the assumed 11,000: parsing and packing went
   from 455 to 415 µs for 0.9 MB, and from 783 to 730 µs for 2.5 MB. b4bd7ddb removed it.
 - On a machine without any idle CPU, time-shifted viewers froze in over half of their seconds, and the background priority was suspected. The old code, nice 5 and nice 12 did equally badly side by side.
 
@@ -77,6 +77,6 @@ encoder on the same machine, which the old one's two threads could not.
 A position costs the archive about 7 ms a second, joins included. Copying, hashing and packing twice and encrypting once would take about 1.7 ms with warm caches. The rest is spread over
 cold caches, wake-ups between four kinds of threads, and TLS records of 16 KB with a system call each; no function has over 12%.
 
-**What stands in the way of 2,500.** The machine is about 80% idle for the first 20 s, so a mean of 28% leaves almost none afterwards. The encoders then omit layers, and live viewers
+**What stands in the way of 2,500.** The live audience alone takes an estimated quarter of the machine, so a mean of 28% idle leaves almost none after the first 20 s. The encoders then omit layers, and live viewers
 fall to 48%. Nothing makes time-shifted viewers yield to that: a relay's limit follows its own thread's load, and `MachineGovernor` watches only a relay's main thread, which is nearly idle when
 it has viewer threads. The next step is to lower their rate while the machine lacks idle CPU, and then to repeat the run with the archive and the load generator on other machines.

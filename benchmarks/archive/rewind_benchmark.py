@@ -154,13 +154,13 @@ def count_reads(cluster: LocalCluster) -> tuple[int, int]:
     return tuple(sum(node.get(key, 0) for node in nodes) for key in ["rewind_reads_total", "rewind_fetches_total"])
 
 
-def measure_crowd(cluster: LocalCluster, positions_s: list[int]) -> dict[str, int]:
+def measure_crowd(cluster: LocalCluster, viewer_count: int) -> dict[str, int]:
     address, counts_before = cluster.get_node("relay-1")["address"], count_reads(cluster)
     with contextlib.ExitStack() as stack:
-        viewers = [stack.enter_context(ApiViewer(cluster, address)) for _ in positions_s]
-        for viewer, position_s in zip(viewers, positions_s):
+        viewers = [stack.enter_context(ApiViewer(cluster, address)) for _ in range(viewer_count)]
+        for viewer in viewers:
             viewer.call("set_max_point_count", 15000)  # Leaves the CPU for many decoders.
-            viewer.seek(FROM_START, position_s)
+            viewer.seek(FROM_START, 0)
         end_time_s = time.monotonic() + CROWD_DURATION_S
         while time.monotonic() < end_time_s:
             for viewer in viewers:
@@ -169,7 +169,6 @@ def measure_crowd(cluster: LocalCluster, positions_s: list[int]) -> dict[str, in
     segment_count, part_count = (after - before for after, before in zip(count_reads(cluster), counts_before))
     return {
         "viewer_count": len(viewers),
-        "position_count": len(set(positions_s)),
         "median_frame_count": sorted(len(viewer.frames) for viewer in viewers)[len(viewers) // 2],
         "min_frame_count": min(len(viewer.frames) for viewer in viewers),
         "archive_segment_read_count": segment_count,
@@ -203,14 +202,11 @@ def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
         print(json.dumps(measure_seeks(cluster, "%s:%d" % proxy_address, arguments.duration, arguments.seeks)), flush=True)
         proxy.terminate()
         # The caches start empty for each crowd.
-        crowds = [[0] * count for count in arguments.crowds]
-        last_position_s = arguments.duration - 2 * CROWD_DURATION_S
-        crowds += [[index * last_position_s // count for index in range(count)] for count in arguments.scattered]
-        for positions_s in crowds:
+        for viewer_count in arguments.crowds:
             cluster.stop_nodes()
             cluster.start_nodes()
             cluster.wait_until_playing("--from", arguments.duration // 2)
-            print(json.dumps(measure_crowd(cluster, positions_s)), flush=True)
+            print(json.dumps(measure_crowd(cluster, viewer_count)), flush=True)
         cluster.stop_nodes()
     finally:
         source.kill_processes()
@@ -224,7 +220,6 @@ def main() -> None:
     parser.add_argument("--seeks", type=int, default=300)
     parser.add_argument("--round-trip-ms", type=float, default=30)
     parser.add_argument("--crowds", type=int, nargs="*", default=[1, 50], help="viewer counts that watch the same seconds")
-    parser.add_argument("--scattered", type=int, nargs="*", default=[100], help="viewer counts that each watch other seconds")
     with tempfile.TemporaryDirectory() as directory:
         run_benchmark(Path(directory), parser.parse_args())
 
