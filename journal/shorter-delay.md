@@ -132,7 +132,7 @@ Real processes at `cores_32`, with the trace, one run each. Seed 11 is at `c1091
 On seed 1, `narrow_link` has 6.3% more geometry error than the baseline and `watch_party` 5.0%, where 5 are allowed. `weak_headset` has 1.3 dB less luma; the earlier run had 31.03. Its median lies between two rungs, and a run at `cores_8` had 30.45,
 but the loss was not traced. The audio gaps of `busy_wifi` and `mobile` are 40 ms above the baseline's on that seed, and within its range over three seeds.
 
-Simulated on six of the recorded traces, with 60 viewers and seed 77, good seconds changed by -0.1 to +0.7 points, and neither geometry error nor luma got worse. The longest audio gap, which follows a trace's outage, grew by up to 5%, and on EVDO by 9%.
+Simulated on all seven recorded traces, with 60 viewers and seed 77, good seconds changed by -0.1 to +0.7 points, and neither geometry error nor luma got worse. The longest audio gap, which follows a trace's outage, grew by up to 5%, and on EVDO by 9%.
 
 **What stands in the way.**
 - **Peak age.** On seed 11, broadband's mean frame is decoded at 187 ms and a second's latest one about 20 ms later. It stays on display for another 30 ms. The margin therefore has no more to give. Only shorter steps would: 25 ms of decoding, 17 of encoding, and 11 in relays.
