@@ -58,3 +58,17 @@ speed work ([capture-pipeline.md](capture-pipeline.md)), a run archived every fr
 **Question.** No real show has run longer than 30 minutes, and none since rewind, cues, seats and viewing records were added. Do the memory and the descriptors
 of every node and of a long-lived viewer stay level for two hours, and does the frame age? Does anything break that only a long show has: the second bucket of the manifest,
 full caches, expired credentials, counters that wrap?
+
+**Result, after 96 of the 120 minutes,** at a6c2e31f; [the table](../docs/performance/soak.md) has the figures. No node exited by itself, and the logs have no error of a node. The first 48 minutes had their cores
+almost to themselves: the live viewer's median age stayed at 98 to 99 ms, it had 27 frames in every second, and descriptors and the memory of encoders, control nodes and viewers were level. From minute 50
+builds and tests shared those cores, and from minute 62 a whole CI run, with a load of up to 250 on 32 cores. The rest therefore shows overload, not age.
+
+| What grew | Cause | Outcome |
+|---|---|---|
+| Relays, to 593 MiB | The rewind cache. At minute 48, it was 284 MiB of 306 MiB of heap; it stopped at its 512 | As stated |
+| Archive nodes, to 634 MiB, by about 7 MiB a minute after their cache of 256 MiB was full | Packing threads come and go, and each takes one of glibc's arenas. As cached parts are replaced, every arena keeps its largest share; eight had 41 to 107 MiB each. One call of `malloc_trim()` through a debugger, in `archive-3` at minute 88, took its heap from 502 to 324 MiB | A node that has read for relays now calls it once a minute, on a thread of normal priority |
+| Rigs, by 4 MiB an hour | The load test's log of captures, in shared memory | Not the product |
+| Descriptors of relays and archive nodes, from under 100 to 460 | A slow archive makes each relay open up to its limit of connections. They fell back to 25 to 70 between overloads | Bounded |
+| Viewers by 6 MiB, control nodes by 8, one encoder by 12 and etcd by 10, only during the overload | Probably the peaks of queues, which the allocator keeps | Not traced. The viewers were still gaining 2 MiB in 16 minutes |
+
+A quiet run of the whole two hours, with the fix, is still needed.
