@@ -243,3 +243,44 @@ failed `download_near_deadline` seed 2001 and `Gate.SlowChurn` instead, and cost
 It failed in two of three whole runs. The first guess, a passing gap at the live end, was wrong: the missing second was the one that the test corrupts. Three corrupt copies prove a loss, so the export
 fails at once instead of retrying, and the test passed only if a poll saw the output open before that. With a 2 s delay before the check, the export had exited in 2 of 2 runs. The test now replaces the
 files with directories, a read error that is retried; with the same delay it passed in 9 of 9 cases. Its assertions and timeouts are unchanged, and an independent review of the code accepted it.
+
+## The other files that lost most lines (since `d6630fb3`)
+
+A reviewer (a model) that wrote none of it compared each removed case with today's tests.
+
+| File | What left | Verdict |
+|---|---|---|
+| `distribute.py` | Code, now in `host_layout.py` and `host_nodes.py` | It is no test, and never had one |
+| `stage_order_test` | A second restore had to change nothing, or a node would repeat its request forever | **Weaker; restored:** the log's end must not move in a node's next second. Both properties and their 150 seeds are unchanged, except that a removed stage has no expected frame rate |
+| `recorded_quality_test`, `thread_pool_test` | The files moved | Every case is kept; the pool's run with three spin durations |
+| `state_file_writer_test` | Three cases of a full disk, with the writer's reserve | As strict: `log_file_test` has each for the files that now hold a reserve |
+| `overflow_policy_test` | All, with the padding | Nothing applies |
+| `chunk_index_test` | All, with that class | `OneMissedRevocationOfALongListTakesOnePage` has its purpose, and `DetectsDamageToAnyByte…` the damage on disk |
+| `utilization_meter_test` | Its one case, with `SaturationDetector` | `AdmitsHellosGraduallyAfterALag` has it for the governor |
+| `downgrade_test` | All, with the members that 0.1.0 reads | Nothing applies: no earlier release opens the log, and the changelog says so |
+| `reverse_connector_test` | The notice of unsigned peers, with the code for 0.1.0's nodes | Nothing applies |
+| `seat_exchange_test`, `seat_registry_test` | Fixtures | Stricter: all cases are kept, and the traffic's bound fell from 40,000 to 2,000 bytes |
+| `byte_budget_test` | Headroom under jitter; an expected failure | As strict: `capacity_forecast_test` has the three cases, and the marked test is required |
+| `playout_delay_test` | Fixtures | As strict: all three cases are kept. The steady margin is a new design's |
+| `cpu_governor_test` | A stall shed all detail once; all frames returned after one sample with idle time | The first is reversed by design. The second had become a loop without a bound; **its author restored one**, of two samples after the backlog |
+
+## etcd's recovery (`7a6add0e`)
+
+Accepted. The appended record has etcd's framing and running CRC, and is written only behind an intact last record while etcd is stopped. It needs no `fsync` of its own, since etcd syncs that file before it
+accepts a write. On real processes, every process was killed just after `stage hold` had returned, and all disks but one control node's were erased: the hold survived 12 of 12 runs, four for each survivor. That
+was not run without the commit, so it does not show how often the record was needed.
+
+- A log that ends with a torn record is left as it is, so a power cut can still lose the last confirmed entry. T33-2 stays.
+- An entry that was never confirmed is committed too, as it would be after an election. A `stage live` that failed as the quorum was lost can therefore take effect at a later recovery. This was not reproduced.
+
+## Changes since `a6c2e31f`
+
+| Change | Verdict |
+|---|---|
+| `ExecutorUseTest` expects two parallel passes instead of one | As strict: the trunk has a pass of its own now, and the count is still exact |
+| The marks of `KnownSeeds` and `ScenarioFiles` have bounds | Stricter. That commit changed no seed, and gave no run a mark or a failing metric |
+| `HeapReserveTest` on TCMalloc | Stricter: the same fraction, and an earlier buffer must stay intact |
+| The last tile of a frame wakes `TestSession`'s sender | As strict: the relay does so now |
+| `test_relay_cpu.py` runs its load test at a higher priority | Accepted: no scenario or limit changed. On a busy machine only the load generator had kept its cores, so a run was valid with a starved relay |
+| **`download_near_deadline` seed 2001 is an expected failure again,** bounded at 5 fps | **Weaker.** It was required and passed at `a6c2e31f`. The padding's deletion may add such marks, but [did not cause this one](bugs/download-queue.md). It was marked in 0.2.0, and its author measured fewer failures on 40 seeds than before |
+| Batched rewind requests, `share_content()`, new fixtures' options, a blank line in a list of tickets, the player's example of 0.2.0 | No assertion changed, or one was added |
