@@ -63,3 +63,6 @@ Rounding every timer would slow the pacer behind a policer, which runs at only 1
 a quiet machine, where a wakeup costs more, and is the first thing to try again.
 
 What is left in the band: `sendmmsg` 25%, sleeping and waking 12%, AES-GCM 10%, copying and parity 10%, the upstream 7%. Sharing `LevelSelector`'s table of costs among a stage's viewers would save about 4% at the base layer, and was not built.
+
+On quiet 32-core VMs, `base_900` cost 0.434, 0.384, 0.398 and 0.427 ms, against an aim of 0.4. The two high values were each a fresh VM's first run. The relays of `band.toml` use 0.99 to 1.02 cores, 1.3 times the baseline's 0.77, against an aim of 1.25.
+Their viewers get 16 to 18 Mbit/s instead of about 10.

@@ -148,9 +148,13 @@ So a busy thread pays for it with later frames. It was not measured by itself on
 With 20,000 viewers of `band.toml`, 11 to 25 of 200 relays still shed, before this change. Many of them have 7 to 11 children and few viewers: one thread forwards to all children, and viewers' layers are not its load.
 A relay whose first thread is left with the base layer still forwards no tile.
 
+**Result.** At `a833e675`, with a larger playout margin on jittery links too: 98.1% and 10 switches without stalls. Seeds 1 to 5 had 98.2, 97.8, 98.0, 98.3 and 96.1%, a mean loss of 0.4 points, and 25, 45, 48, 24 and 63 switches.
+Their mean of 41 misses the aim of 40. The worst run moved to tiles, which makes a frame wait for the slowest of three stalling encoders. The other two were not traced; [failovers between encoders](slow-parents.md) are the first suspect.
+
 ## A system test on a busy machine
 
 `test_relay_cpu.py` failed beside other work although its runs were valid. Validity checks only the load generator, whose threads are real-time. With ten busy loops on its ten cores, each relay waited for longer than it ran, and three
 of three cases failed; with a nice value of -10, all three passed. Beside a build in another session one case still failed, since autogroup scheduling ignores nice values between sessions. The test now also raises its own session's priority. No bound changed.
+At a load average of 110 to 170, four cases then passed three times. `last_loaded_relay` was skipped each time, since its load generator ran late.
 
 One later failure had no freeze at all: the harness's recording lacked a second of frames, so the decoding viewer's did not count. The disk was stalling, and the recording thread writes synchronously. That is the probable cause, and is not fixed.
