@@ -359,3 +359,19 @@ Every run completes 30 frames a second with every layer. A larger frame has [few
 Fusion takes about 7 ms of the CPU time for `dance`, 15 ms for `trio` and 54 ms for `choir`.
 
 Eight cores are only **1.1** times as fast as four for `trio`, against a target of 1.5. [Overload](../docs/performance/overload.md) has an encoder that lacks CPU.
+
+## Simulated overload
+
+Seeds 1 to 3.
+
+| Fault | Scenario in `scenarios/regression` | Lowest frame rate | Recovery, ms |
+|---|---|---|---|
+| Sold out; every egress at 0.4, then a crash | `sold_out_starved_failover` | 21.5 | 0 to 650 |
+| Sold out; three of four relays crash | `sold_out_last_relay` | 22.5 to 27.5 | 589 to 770 |
+
+```sh
+voxcast simulate scenarios/regression/NAME.toml --coarse-content --seed N
+```
+
+No viewer was evicted. `sold_out_last_relay` is marginal on its own seed, and has taken 2,061 ms. With every relay at 0.2 of its recent CPU use and seeds 3001 to 3020, `probes_on_starved_relays` keeps P3 and P5.
+Real processes reach the CPU limit sooner than simulated ones without a core count, since a handshake costs them far more than its packets.

@@ -43,3 +43,15 @@ the native build reads, apart from the optional OpenGL example's. `python3-numpy
 | W3 | Simulated: the base layer alone, on links of 1.3 Mbit/s, one seed: 32 dancers on 7 x 7 m; 20 in skirts on 8 x 6 m; six in skirts at 90 fps | Every second has base quality, so these three cases left the row. The starved encoder's cases were not run again, and stay |
 | O6 | Simulated: two encoders of four cores, with the primary at a quarter of its CPU use | Still true: 3.1 layers, and 10% good seconds |
 | LIVE-2, LIVE-4 | Their scripts, once each, on real processes and two cores | The failover took up to 0.9 s. After the loss, viewers still had 2 to 4 s under 15 fps, so the row stays |
+
+## Counts
+
+Known issues are the rows of their tables. Expected failures are the uses of `VOXCAST_EXPECT_FAILURE` in single tests, plus the marked files and seeds of `scenario_runs_test.cpp`.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Known issues | 61 | 49 |
+| Expected failures: single tests + the gate's | 53 + 23 | 29 + 7 |
+
+0.2.0's own count of expected failures was 75, one less than this method gives. Most marks of single tests accepted any result, however bad. Each one with a number now also
+asserts a bound near its measured value; the others check a condition with two outcomes.
