@@ -151,6 +151,16 @@ After the power loss each of its viewers kept 16 to 26 handshakes open, its tunn
 ## Question 6
 
 A half-size run came first, at a6c2e31f: 75,000 viewers, 200 relays and the first 32 s, in 13 minutes on 8 cores. It met every required criterion, with 97.4% good seconds, 24.5 fps and a recovery of 1,951 ms.
+Real viewers then showed that overlapping `too_far` refusals skipped the search. With that fixed, **the whole run met every required criterion** at 38f04866, in 21 minutes on 32 cores.
+
+| 150,000 simulated viewers, 400 relays, CPU charged, one seed | |
+|---|---|
+| Good seconds: all; from 25 s | 98.7%; 99.4% |
+| Recovery, ms; lowest frame rate; switches a minute | 725; 23.5; **30** |
+| First displayed, ms: mean, p99; limit | 254, 336; 171 |
+| Of that: sensors, encoder, backbone, relay, link, margin, decoding, refresh | 89, 10, 52, 6, 29, 45, 17, 7 |
+| From publication to half, 90% and all of the relays: the median frame; the slowest 1% | 44, 142, 193; 110, 161, 259 |
+| Why the last relay was last | Its distance, 52%; a fault on its path, 48% |
 
 ## Question 7: commit ec29ecc7
 
@@ -204,3 +214,44 @@ Both failures were the tunnels' 1 Gbit/s, which the relays did not know, since t
 
 Quiet hosts of the arena had 98%, except for 2 to 4 s after a tile encoder's loss and after each cut that changed the tiles.
 The last runs therefore have another layout, and **are not comparable as a measure of the code:** 48 hosts, so that each has at least three relays; two root hosts in each region; and two subregions for each host of the band.
+
+### Last runs: commit c103cf8f
+
+One set of machines, as they came, and one run each. **All four are invalid, and all break P5; the first three break P3 too.** P1, P2 and P4 hold. A first start of the world failed before its timeline, since my command reached the hosts too late.
+The world has its `cpu_stall` this time, since the median steal was under 10%, and by my mistake its `coast` was 45 ms away instead of 35. The host of its first three rigs had 40% steal.
+
+| | World, 50,000 | Arena, 20,000 | Band, 20,000 | Ensemble, 5 million |
+|---|---|---|---|---|
+| Audience hosts of 8 cores; delayed load generators | 140; 16 | 48; 11 | 48; 41 | 6; 1 |
+| Their steal: median; most | 3%; 47% | 1%; 41% | 2%; 43% | |
+| Good seconds: all; the valid parts | **49%; 51%** | **81%; 85%** | **30%; 33%** | **66%; 67%** |
+| Recovery, ms; lowest fps; evictions | **15,834; 0; 13** | **4,849; 0;** 0 | **3,240; 0;** 0 | 0; **3.5;** 0 |
+| Admitted | **99.87%** | All | All | All |
+| Mean ms: sensors; to the encoder; base layer and any untiled ones | 92; 10; 5 | 89; 4; 8 | 91; 5; 9 | 90; 16; 17 |
+| Backbone; relay, with the wait for tiles; link | 77; 40; 28 | 47; 36; 37 | 39; 32; 25 | 21; 41; 32 |
+| Margin; decoding and refresh | 49; 17 | 56; 25 | 75; 18 | 82; 23 |
+| First displayed: mean, p99; limit | 316, 351; 171 | 302, 350; 150 | 294, 351; about 150 | 323, 348; about 130 |
+| From publication to half, 90% and all of the relays: the median frame | 81, 163, 394 | 51, 89, 242 | 40, 79, 202 | 9, 33, 33 |
+| The same for the slowest 1% | 647, 647, 829 | 94, 267, 839 | 183, 483, 858 | 62, 115, 115 |
+| Why the last relay was last | A fault, 73% | CPU, 44%; its parent, 40% | CPU, 62%; its parent, 29% | CPU, 49% |
+| Relays' hosts: computing, kernel, stolen, idle, % | 23, 25, 6, 47 | 36, 28, 5, 32 | 34, 26, 5, 34 | 17, 19, 6, 58 |
+| Relay threads: running; waiting for a CPU, in cores | 134; 70 | 88; 92 | 92; 90 | 7; 1 |
+
+My new layout was a wrong guess. It halved the longest freezes, but 48 hosts have less CPU than 53, and both shows lost five or six points. Inner hosts of the band still dropped up to 6% of their packets.
+
+**The world had 88 to 99% until the power loss, 15% after the cut at 18 s, and never more than 67% again.** 36 hosts lost all of their relays, so about 13,000 viewers had to cross tunnels of 1 Gbit/s, which also carry the backbone.
+Those hosts have only 38% of the seconds without a frame, though, and none of the 13 evictions, which were on two other hosts. The longest wait for a picture, 35 s, was that of a viewer there whose relay reported no source. I did not trace those, or why the show did not recover once the relays had returned.
+The simulator has no tunnels and no tiles in this scenario, and it gives 98.7%.
+
+The ensemble had 35 to 37 tiles, which left at most three spares to repeat slow ones. Half, 90% and all were done after 19, 34 and 58 ms (p99: 65, 122 and 214), on encoders with 8% mean steal. Their threads ran on 52 cores and waited on 47.
+Its longest gap in detail was 1,133 ms, and no encoder passed 852 MiB. So 40 encoders of four cores end between 3.2 and 5 million voxels. Its 66% is worse than question 3's 83%, on other hosts; I did not trace that.
+
+## What stands in the way
+
+| Limit | Measurement |
+|---|---|
+| These machines cannot both carry the viewers' traffic and keep it away from the relays' CPUs | On machines of their own, relays waited for a CPU a tenth as long as they ran, and the show had 98.3%, but a tunnel then carries 60 viewers a host. Beside load generators, they wait as long as they run |
+| Viewers who fail over into one saturated link with a deep queue do not back off together. That is the product's fault | 3.6 to 9 s without a picture in the simulator, and 9.4 s in the arena. Two designs narrowed it ([T24-1](bugs/deep-buffer-near-base-rate.md), and the one above); a shared budget was not built |
+| A tiled stage costs every relay link its whole bitrate, and each viewer 1.4 times the CPU | The band's root hosts lost up to 22% of their packets |
+
+Every run with 20,000 real viewers or more has broken P3 and P5, so the load was not raised to 100,000.

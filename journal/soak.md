@@ -71,4 +71,4 @@ builds and tests shared those cores, and from minute 62 a whole CI run, with a l
 | Descriptors of relays and archive nodes, from under 100 to 460 | A slow archive makes each relay open up to its limit of connections. They fell back to 25 to 70 between overloads | Bounded |
 | Viewers by 6 MiB, control nodes by 8, one encoder by 12 and etcd by 10, only during the overload | Probably the peaks of queues, which the allocator keeps | Not traced. The viewers were still gaining 2 MiB in 16 minutes |
 
-A quiet run of the whole two hours, with the fix, is still needed.
+In the last 24 minutes, relays, encoders and viewers stayed level, and archive nodes grew to 685 MiB. A quiet run of the whole two hours, with the fix, is still needed.
