@@ -26,3 +26,10 @@ quarter of its seeds. Its files, and those of seeds 144288 and 1192, are now in 
 
 Twice, a change passed every unit test and was caught by a few seeds of the gate: a response time that grew with the round trip
 (46% bad seconds in a venue), and blocks that omitted layers in fast form (35% in the arena).
+
+## Fewer seeds for large files
+
+At 112 files the gate was an estimated 25 minutes on 32 cores, so it was only ever sampled. A new profile was flat again, but for the allocator, which `make gate` already replaces.
+Sixteen files had two thirds of the viewer-seconds, and three join storms alone over a quarter. Each file now gets the seeds that fit into 25,000 viewer-seconds, from 5 to 50.
+**That is a weaker check of those files:** five seeds find a failure that occurs in one run of ten only 41% of the time. `simulate-gate` without the option still gives each file 50.
+A limit on CPU time would follow the cost better, but the result would then depend on the machine.
