@@ -37,6 +37,57 @@ error of 32, and 128 in the base layer. Correct runs reach 19 and 84; the last d
 voxels up to 6 layers, where an encoder may subsample; the most seen was 9.5%. It first replaced the exact check, which
 was a mistake. Both now run.
 
+## Before release 0.3.0
+
+A reviewer (a model) that wrote none of the features listed their promises from the brief and the docs. All runs are real processes on 4 or 8 cores, at real-time priority, on a machine with a load of 40 to 190. The runs from `47178290` on, and one of `stages` before, kept their files in memory, since the shared disk stalled etcd.
+
+| Promise | Checked by | Result |
+|---|---|---|
+| P1 to P5, and the table above | Every profile | See the runs below |
+| Slices: any mix of rungs is a complete surface, and equals a decoding of the archive | `tiles`, with head poses | Holds |
+| Tiles: each cell has one source; the base layer replaces a missing tile; P3 when a tile's encoder fails; the report's hash covers the tiles | `tiles` | Holds; the longest gap was 219 ms. The time until detail returns is not judged |
+| The command log: a hold or revocation outlasts restarts, and a lost or rolled-back etcd; nothing off air reaches the audience or an export | `off_air`, `rollback`, `revocation`, `machines`, `corruption` | Holds |
+| A confirmed hold outlasts a crash of everything and the loss of all disks but one | A script | 12 of 12 |
+| Slots: a full cluster refuses new viewers, and evicts nobody in a region's loss | `sold_out`, `overload` | Holds: 15 of 22 and 8 of 14 were admitted. SLOT-1 was not tried |
+| The dialer: a viewer finds a relay within 2 s after outages, address changes and the replacement of every relay | `outages`, `roaming`, `replacement`, `venue` | Holds. Its limits on handshakes were not measured |
+| Rewinding: recorded frames equal the archive's; order between seeks; a seek reaches its second; playback outlasts a relay's or storage machine's fault; nothing off air, for the crew either | `rewind` | Holds. Up to five frames that were already decoded follow the change of `seek_count`. A short pause of a live viewer resumes up to 4 s earlier |
+| A static export plays every on-air frame, and has no frame or cue of a hold and no key; it works with an archive node down | A script, with a hold during an encoder's crash and an archive node's pause | Holds: 344 of 344 frames |
+| Cues: unchanged, once, not before their frame, through failovers, and never from off-air time | `cues`, `rewind` | Holds. Their order is not checked |
+| Viewing records: one viewing a show, each relay named, and seconds, freezes and bytes as the viewer saw them | `viewings` | Holds |
+| A report is complete or says that it is not | A script that replaces the archive's disks one at a time | **Broken, and fixed:** [every record was lost](viewing-records.md#lost-copies), with `is_complete: true` |
+| Rate caps apply to a ticket, and to a stage's viewers while they watch and after a failover | `viewings`; a script | Holds: 1.1 to 1.4 Mbit/s under a stage's cap of 1.5 |
+| An API token does only what its scopes allow, ends at its revocation or expiry, and is neither stored nor logged | A script of 99 requests and five limits | Holds |
+| `render` cuts holds out, keeps the old file if it is cancelled, and continues through a failover | A script | Holds: 240 frames in 8 s, none repeated |
+
+Each of the 14 new checks detects a violation that the run inserts into its own record. The scripts have no such test. `spool_reader.py` could no longer parse a frame with a table of errors; it shares a parser with the archive's reader now.
+
+### Runs
+
+| Commit | Profiles and seeds | Result |
+|---|---|---|
+| `d31b11eb` to `c5bd7bf6` | `rewind` 41001 and 41102, `viewings` 41002 and 41008, `cues` 41003, `two_encoders` 41007, `outages` 41101, and from 41103 on `sold_out`, `off_air`, `rollback`, `revocation`, `machines`, `relays`, `overload`, `roaming`, `corruption`, `venue`, `replacement`, `slow_encoders`, `tickets`, `links`, `venue_backfill` | No violation; ages up to 380 ms, and gaps up to 772 ms |
+| | `three_encoders` 41118 | Two viewer-seconds of 26 frames, while the recorder stalled |
+| | `slow_encoder` 41120 | **P5 fails:** 4 fps while the only encoder shares its core with real-time busy loops, which stop it for 100 to 300 ms at a time (BASE-1). `a6c2e31f` fails too, with 4 fps at a quarter of a core, but 8 instead of 4.5 at half. Twelve steady viewer-seconds were slow. Also 72 frames over 400 ms; see below |
+| | `stages` 41112 twice, `switches` 41116, on 4 cores | **No result:** `replay verify` never finished. Three stages probably saturate those cores |
+| `47178290` | `stages` 41112, on 8 cores | One suspended viewer was killed by a SIGHUP as the shell that had started the run exited. The other nine had no violation |
+| `c5bd7bf6`, `47178290` | `tiles` 41006 and 41009 | No violation, but the first was too short for a hold. Seeds 41004 and 41005 served to write the profile |
+| `c103cf8f`, the last change of code | `links` 42003, `viewings` 42004, `cues` 42005, `sold_out` 42006, `machines` 42007, `rollback` 42008 | No violation; ages up to 336 ms, and gaps up to 210 ms |
+| | `two_encoders` 42009 | Three viewer-seconds of 26 frames during the backfill, while the recorder stalled |
+| | `tiles` 42001, `rewind` 42002 | P1 to P5 hold. Three reports of the new checks; see below |
+| | On 8 cores: `switches` 42010, with a browser, and `stages` 42011 | No violation; gaps up to 419 ms |
+| | The scripts of the first table, and eight of the old bugs' scripts on holds, seats and the archive | All pass, the replaced disks included |
+
+Four reports were traced to the checker. It is **not corrected,** so these profiles can fail on other seeds too.
+
+| Report | Cause |
+|---|---|
+| `check_p2_age` in `slow_encoder` | Eight of the probe's 1,760 exposures were wrong by exactly 16 frames, one row of its positions, presumably since a starved encoder's cubes exceed their spacing. The viewers' own ages for those frames were at most 355 ms |
+| `check_rewind_recovery`: 4.9 s | A rehearsal began a new show, and the viewer was in `no_recording`, as documented |
+| `check_cue_repetitions` | A cue of a live frame came 24 ms after a pause, with the new `seek_count`, and again from the recording |
+| `check_tile_coverage`: a viewer with little detail | By the seed, its last head pose looked away from the stage, from 6 m. The record lacks the poses, so this is an inference. The other two viewers had 8 or 9 layers |
+
+Not covered: a browser with any new feature, tiles with cues or rewinding, more than three tiles, and more than 22 viewers.
+
 ## Fifth and sixth passes
 
 They followed the new color and geometry coding, the overlapped encoder, the spool's log, the outbound-only venue, certificate
