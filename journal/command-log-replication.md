@@ -51,7 +51,9 @@ two repetitions, unless stated. The machines differ, so only the bytes compare w
 | A viewer at a stage command, 48 relays | 114 kB, at 1,000 | 0.2 to 0.4 kB | 1 kB |
 | 1,000 relays start | 40 s | 8 s | |
 
-The time of a revocation does not depend on the list: the same 20 relays took 1.2 and 1.4 ms with none. Its profile is flat, and mostly wakeups. 2,000 relays were not measured.
+The time of a revocation does not depend on the list: the same 20 relays took 1.2 and 1.4 ms with none. Its profile is flat, and mostly wakeups. The benchmark now averages 20 revocations, since one is less than the idle rate varies; 40 relays on three shared cores took 1.4 and 1.8 ms that way, with the roots' TLS.
+Two later runs on 32 quiet cores gave no figure. With 150,000 revocations, 1,000 relays were ready after 11 s, and the run then passed its limit of 220 s. **2,000 relays did not become ready in 200 s,** and `status` reached no node.
+That machine refused a higher limit on open files, which may be the cause; I did not trace it.
 
 ## What remains
 

@@ -86,3 +86,29 @@ The encoders computed on 10.2 cores and waited for a CPU on 0.95, and the relays
 
 **What stands between this and 15 switches a minute.** That is 9 switches in 36 s, and 6 for a viewer who joins at 14 s. The two failovers take up to four of them, with three bare base layers each.
 Only a standby with all layers would remove the encoder's, and two of those saturate this machine.
+
+### In alternation with 0.2.0
+
+The first four runs, at bc1d8c70 with a trace, did not alternate:
+
+| | Target | Seed 2 | Seed 3 | Seed 4 | Seed 1, crowded host |
+|---|---|---|---|---|---|
+| CPU time that the host withheld, s | | 6 | 3 | 17 | 253 |
+| Good seconds, % | 98 | 99.7 | **96.9** | 98.9 | **87.0** |
+| Quality switches a minute, p95 | 15 | **19** | **20** | **23** | **61** |
+| View error of the front row among the dancers, pixels | 2 | **2.6** | **2.9** | **2.7** | **3.2** |
+| Luma deficit of a face at 12 Mbit/s: with the band; solo, dB | | 0.7; 1.4 | 1.4; 1.3 | 0.7; 2.5 | 0.0; 1.8 |
+| Relays, cores | | 1.0 | 1.0 | 1.0 | 1.0 |
+
+**Fresh seeds did not confirm them.** 93f7fba0 and 78b80365 alternated on one machine, and all six runs were valid.
+
+| Seeds 11, 12, 13 | 93f7fba0 | 78b80365 | Floor |
+|---|---|---|---|
+| CPU time that the host withheld, s | 13, 0, 1 | 20, 3, 1 | |
+| Good seconds, % | 47.3, 51.2, 67.3 | **77.6, 92.9,** 99.8 | 96 |
+| Switches a minute, p95 | 85, 72, 109 | **39,** 23, 21 | 25 |
+| View error of the front row, pixels | 6.7, 7.3, 6.9 | 3.0, 2.7, 2.6: 0.38 to 0.46x | 0.6x |
+| Relays, cores | 0.72, 0.69, 0.82 | 0.97, 1.01, 1.01: **1.35, 1.46,** 1.23x | 1.25x |
+| Mbit/s for each viewer | 10.2, 8.9, 11.1 | 13.4, 17.5, 17.5 | |
+
+Seed 11 was the machine's first run of that commit, and its lower rate suggests the relays' cap. Seed 12 had the full rate, so I suspect the encoder. Neither was traced.

@@ -71,6 +71,9 @@ in its first 10 s, and 99.8% in the simulator, which does not calibrate. I suspe
 On a machine with a load of 150 to 200, `test_tiles.py` failed in 3 of 10 runs: the calibrating tile was almost empty in its last frame, so `stage calibrate` reported rigs without overlap. A rig now keeps its last distance, and such frames do not count.
 One of eight runs then still reported all six rigs as not calibrated. That was not traced.
 
+With that fix, `ensemble_small.toml` had 85.7, 96.7 and 95.0% good seconds on seeds 11 to 13, where other seeds had 86.4, 92.2 and 87.5% before it. The first run's bad seconds are mostly freezes, and were not traced.
+Before the fix, its eight encoders of two cores could not fuse it at 2 mm: a frame had about 510,000 points, and at most 1% of the archived frames were complete. Its longest gaps in detail were 367 to 633 ms.
+
 ## What stands in the way
 The p99 of 70 ms allows 9 slow frames in 30 s. The start, the first 2 s of walking, in which bodies cross the cuts, the scene cut, and the scenario's stall and pause each have more, and a repeat starts three frames too late for them.
 In the 2 s intervals of the last run without any of those, the slowest copy's worst frame took 54 to 128 ms. Only hot standbys came near 70 in the replay.
