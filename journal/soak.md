@@ -71,4 +71,8 @@ builds and tests shared those cores, and from minute 62 a whole CI run, with a l
 | Descriptors of relays and archive nodes, from under 100 to 460 | A slow archive makes each relay open up to its limit of connections. They fell back to 25 to 70 between overloads | Bounded |
 | Viewers by 6 MiB, control nodes by 8, one encoder by 12 and etcd by 10, only during the overload | Probably the peaks of queues, which the allocator keeps | Not traced. The viewers were still gaining 2 MiB in 16 minutes |
 
+The harness scored the run as valid, since its own threads have real-time priority, and as **failed:** a recovery of 62 s, and 0 fps. The resident live viewers had 4 seconds without
+any frame, in minute 100; the long freezes were those of time-shifted viewers, during the overload. **Even the quiet 50 minutes had 2 to 5% of their seconds below base quality,** mostly with 10 to 12 layers, and most often just after the encoder's and the relay's
+pauses. I suspect frames that lack one of only four rigs, and did not trace it.
+
 In the last 24 minutes, relays, encoders and viewers stayed level, and archive nodes grew to 685 MiB. A quiet run of the whole two hours, with the fix, is still needed.
