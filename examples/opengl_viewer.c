@@ -13,8 +13,8 @@
 enum { SAVED_FRAME_NUMBER = 60 };
 
 /* The camera is in the audience and looks along -z. Its focal length is in half image heights. A
- * quad is 2.5 edges of the point's cube wide, which closes the surface where a point is missing,
- * also off the camera's axis, where neighbors at different depths move apart. */
+ * quad is 2.05 edges of the point's cube wide, which closes the surface where a point is missing.
+ */
 static const char vertex_shader[] =
     "#version 330 core\n"
     "layout(location = 0) in vec3 center;\n"
@@ -24,7 +24,7 @@ static const char vertex_shader[] =
     "const vec3 camera_position = vec3(0, 1, 3.5);\n"
     "const float focal_length = 2.5, near_distance = 0.1;\n"
     "void main() {\n"
-    "  float width = 2.5 * voxel_size * exp2(color_and_size_log2.w);\n"
+    "  float width = 2.05 * voxel_size * exp2(color_and_size_log2.w);\n"
     "  vec2 corner = vec2(gl_VertexID & 1, gl_VertexID >> 1) - 0.5;\n"
     "  vec3 view = center - camera_position + vec3(width * corner, 0);\n"
     "  gl_Position = vec4(focal_length * view.xy / vec2(aspect_ratio, 1),\n"

@@ -33,3 +33,7 @@ At 112 files the gate was an estimated 25 minutes on 32 cores, so it was only ev
 Sixteen files had two thirds of the viewer-seconds, and three join storms alone over a quarter. Each file now gets the seeds that fit into 25,000 viewer-seconds, from 5 to 50.
 **That is a weaker check of those files:** five seeds find a failure that occurs in one run of ten only 41% of the time. `simulate-gate` without the option still gives each file 50.
 A limit on CPU time would follow the cost better, but the result would then depend on the machine.
+
+**It was not enough.** On 32 cores, at 0d4efd66 and from seed 1799626000, the gate had not finished after 890 s, so it printed no comparison with the baseline. Its failures until then, none of a generated scenario:
+`deep_link_near_capacity` 33, `viewers_far_from_relays` 26, `download_near_deadline` 8, `sold_out_starved_failover` 4, `downloads` 3, `shallow_link_near_capacity` 2, and one each of `stalled_loaded_relays`,
+`search_fills_stalled_uplink` and `distant_region`. 72 missed the frame rate, 5 the recovery time and 2 the good seconds. The generated scenarios run last, and I do not know how many of them ran.
