@@ -274,5 +274,6 @@ One entry for each bug: its cause, its fix and the fixes that failed. The open o
 | [viewer-stays-on-late-relay](viewer-stays-on-late-relay.md) | A distant viewer stayed on a relay whose frames were too old |
 | [websocket-preference](websocket-preference.md) | CLIENT-12: a viewer that preferred WebSocket never tried UDP |
 | [wrong-ticket-revoked](wrong-ticket-revoked.md) | `ticket revoke` revoked another id (ACCESS-15) |
+| [crack-in-flag](crack-in-flag.md) | A crack in the example rig's flag (CRACK-1) |
 | [leads-archive](leads-archive.md) | Suspected bugs of the archive |
 | [leads-packaging](leads-packaging.md) | Leads on packaging and `up` that are no bugs |
